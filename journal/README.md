@@ -395,3 +395,42 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [690 Review of the transfers](690-review-of-the-transfers.md) | Eight faults cost time or memory, and were fixed. None lost data or gave a wrong answer. | Holds |
 | [691 The whole suite, and a second reading](691-whole-suite-and-second-reading.md) | A stalled piece could wait 7.5 s for a copy, and a benchmark synced the volumes of another test. Four tests accept more, each by a decision. | Holds |
 | [692 Independent check of the transfers](692-independent-check-of-the-transfers.md) | The history runs that reached a verdict passed. A simulator seed showed that certified reads exceeded their memory limit, which is fixed. | Holds |
+
+## Bugs
+
+| Entry | Bug | Status |
+| --- | --- | --- |
+| [695](695-a-conflict-after-a-task-has-finished.md) | A conflict after a task has finished | Holds |
+| [696](696-standbys-read-again.md) | Standbys read whenever their link has room | Holds |
+| [697](697-a-node-that-declares-itself-first.md) | A node that declares itself before it is challenged | Holds |
+| [720](720-the-ledger-names-the-decryption-key.md) | # A replaced decryption key opened the member's later updates | Holds |
+| [721](721-runbooks-with-separate-keys.md) | # Runbooks failed with the keys separated | Holds |
+| [722](722-the-ledger-checks-a-new-code.md) | # Two proposals left less redundancy than either stated | Holds |
+| [723](723-outdated-proposals.md) | # An open proposal undid later decisions | Holds |
+| [724](724-node-losses-and-finished-tasks.md) | # Proposals lowered the redundancy without a risk | Holds |
+| [725](725-erasures-and-later-copies.md) | # An erasure missed a copy that was certified while it was open | Holds |
+| [726](726-readers-of-a-new-task.md) | # A new task let trainers read each other's updates without their approval | Holds |
+| [727](727-weights-of-default.md) | # New tasks got outdated weights | Holds |
+| [728](728-rounds-with-a-replaced-code.md) | # A round kept an erasure code that no longer fitted | Holds |
+| [729](729-round-0-of-a-new-task.md) | # A new task could neither start nor finish | Holds |
+| [730](730-what-a-suspension-stops.md) | # A suspension did not stop a stolen admin key, and hid that it dropped an aggregator | Holds |
+| [731](731-replacing-every-aggregator.md) | # Replacing every aggregator stopped the round until an auditor acted | Holds |
+| [780](780-passphrase-from-a-pipe.md) | A passphrase from a pipe | Holds |
+| [781](781-etimedout-is-no-deadline.md) | `ETIMEDOUT` is not the caller's timeout | Holds |
+| [782](782-stopping-the-key-sync-unit.md) | Stopping the key-sync unit | Holds |
+| [783](783-oversized-inputs-at-founding.md) | Oversized inputs at founding | Holds |
+| [784](784-misleading-sections-of-the-status-page.md) | Misleading sections of the status page | Holds |
+| [785](785-an-equal-model-in-another-encoding.md) | An equal model in another encoding | Holds |
+| [786](786-a-servers-ip-address-changes.md) | A server's IP address changes | Holds |
+| [787](787-open-issues-and-their-tests.md) | The open issues and their tests | Holds |
+| [860](860-random-embeddings-after-a-resume.md) | Random embeddings after a resume | Holds |
+| [861](861-base-weights-that-two-loads-rewrote.md) | Base weights that two loads of PiSSA or OLoRA rewrote | Holds |
+| [862](862-momentum-in-the-final-model.md) | Momentum in the final model | Holds |
+| [863](863-schedulers-that-ignored-the-plan.md) | Schedulers that ignored the plan | Holds |
+| [864](864-changed-and-deleted-plan-entries.md) | Changed and deleted entries of a plan | Holds |
+| [865](865-16-bit-adapters-after-a-resume.md) | 16-bit adapters after a resume | Holds |
+| [866](866-a-short-epoch-after-a-resume.md) | A short epoch after a resume | Holds |
+| [867](867-metrics-of-another-model.md) | Metrics of another model | Holds |
+| [868](868-correct-models-that-were-refused.md) | Correct models that the checks refused | Holds |
+| [869](869-a-checkpoint-of-another-task.md) | A checkpoint of another task | Holds |
+| [870](870-streams-under-a-last-round.md) | Streams under a last round | Holds |

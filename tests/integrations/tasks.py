@@ -63,7 +63,9 @@ class Task:
         parent = self.client.get_model()
         generator = np.random.default_rng([parent.next_round, *self.name.encode()])
         update = {
-            name: values + 0.03 * generator.standard_normal(values.shape, np.float32)
+            name: (values + 0.03 * generator.standard_normal(values.shape, np.float32)).astype(
+                self.spec.dtype
+            )
             for name, values in parent.tensors.items()
         }
         for peer in self._peers:
@@ -109,7 +111,7 @@ def create_task_factory(cluster):
     """Yield a function that creates a task with a pinned base model. Other keywords are the plan's."""
     with ExitStack() as stack:
 
-        def create_task(hyperparameters=None, settings=None, model_of=None, **plan):
+        def create_task(hyperparameters=None, settings=None, model_of=None, adapter=None, **plan):
             number = next(_task_numbers)
             name = f"task-{number}"
             # With equal models 0, two tests could sign the same update, which the ledger refuses.
@@ -118,7 +120,7 @@ def create_task_factory(cluster):
             save_adapter(cluster.directory / name, payload, spec)
             model_options = (
                 "--model",
-                cluster.directory / (model_of.name if model_of else name),
+                adapter or cluster.directory / (model_of.name if model_of else name),
                 "--base-model",
                 SMALL_MODEL.parent / "base_model",
             )

@@ -10,6 +10,7 @@ from fedvault import InvalidInputError  # noqa: E402
 from fedvault.adapters.base_weights import check_base_model  # noqa: E402
 from fedvault.adapters.reader import create_spec  # noqa: E402
 from fedvault.cli.model_options import load_pinned_model  # noqa: E402
+from fedvault.integrations.local_round import LocalRound, Progress  # noqa: E402
 
 SIZES = {"hidden_size": 16, "intermediate_size": 24, "num_hidden_layers": 2, "num_attention_heads": 2}
 DECODER = SIZES | {"vocab_size": 96, "num_key_value_heads": 2, "head_dim": 8}
@@ -85,3 +86,50 @@ def test_local_path_does_not_identify_an_unpinned_base(tmp_path):
     save_base(tmp_path / "other", "LlamaForCausalLM", DECODER)
     with pytest.raises(InvalidInputError, match="differs from the named checkpoint"):
         check_base_model(model, spec, tmp_path / "other" / "base")
+
+
+@pytest.mark.parametrize("initializer", ["pissa", "olora"])
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize(
+    ("class_name", "settings", "options"),
+    [
+        ("LlamaForCausalLM", DECODER, {"target_modules": ["q_proj", "up_proj"]}),
+        (
+            "GPT2LMHeadModel",
+            SIZES | {"vocab_size": 96},
+            {"target_modules": ["c_attn"], "fan_in_fan_out": True},
+        ),
+    ],
+    ids=["linear", "transposed"],
+)
+def test_base_that_two_loads_have_rewritten_is_refused(
+    tmp_path, class_name, settings, options, dtype, initializer
+):
+    base = save_base(tmp_path, class_name, settings).to(dtype)
+    model, spec = pin_model(tmp_path, base, init_lora_weights=initializer, lora_alpha=3, **options)
+    check_base_model(model, spec)
+    with pytest.raises(InvalidInputError, match="load it again for each adapter"):
+        check_base_model(peft.PeftModel.from_pretrained(model.unload(), tmp_path / "model-0"), spec)
+
+
+def test_replicated_layers_are_compared_with_their_sources(tmp_path):
+    base = save_base(tmp_path, "LlamaForCausalLM", DECODER)
+    model, spec = pin_model(tmp_path, base, target_modules=["q_proj"], layer_replication=[[0, 2], [0, 2]])
+    check_base_model(model, spec)
+    base.model.layers[3].mlp.up_proj.weight.data += 0.5
+    with pytest.raises(InvalidInputError, match="differs from the pinned checkpoint"):
+        check_base_model(model, spec)
+
+
+def test_running_statistics_that_training_changes_are_refused(tmp_path):
+    sizes = {"embedding_size": 4, "hidden_sizes": [4], "depths": [1], "layer_type": "basic"}
+    base = save_base(tmp_path, "ResNetForImageClassification", sizes)
+    model, spec = pin_model(tmp_path, base, target_modules=["convolution"])
+    local_round = LocalRound(model, torch.optim.SGD(model.parameters()), Progress())
+    model.eval()(torch.ones(2, 3, 16, 16))
+    local_round.check_gradients()
+    check_base_model(model, spec)
+    model.train()(torch.ones(2, 3, 16, 16))
+    for check in (local_round.check_gradients, lambda: check_base_model(model, spec)):
+        with pytest.raises(InvalidInputError, match="Running statistics"):
+            check()

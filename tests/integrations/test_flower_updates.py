@@ -8,11 +8,15 @@ pytest.importorskip("peft")
 import numpy as np
 import torch
 from flwr.client import NumPyClient
-from peft import LoraConfig, get_peft_model_state_dict, set_peft_model_state_dict
+from peft import LoraConfig, get_peft_model, get_peft_model_state_dict, set_peft_model_state_dict
+from safetensors.numpy import load_file
+from transformers import LlamaConfig, LlamaForCausalLM
 
 from fedvault import InvalidInputError
 from fedvault.adapters.peft_models import load_adapter_tensors
+from fedvault.cli.model_options import load_pinned_model
 from fedvault.integrations.flower import run_flower_client
+from fedvault.integrations.model_observer import ModelObserver
 from tests.cluster.harness import SMALL_MODEL, TIMEOUT
 from tests.integrations import training
 
@@ -162,3 +166,45 @@ def test_other_lora_alpha_is_refused(cluster):
     config = LoraConfig.from_pretrained(SMALL_MODEL)
     config.lora_alpha *= 2
     assert_refused(cluster, TrainingClient(config=config), "lora_alpha")
+
+
+class EvaluatingClient(TrainingClient):
+    """With `runs_model=False`, its evaluation runs no PeftModel on the calling thread."""
+
+    runs_model = True
+
+    def evaluate(self, parameters, config):
+        names = sorted(get_peft_model_state_dict(self.model))
+        load_adapter_tensors(self.model, dict(zip(names, parameters, strict=True)))
+        if self.runs_model:
+            with torch.no_grad():
+                self.model(input_ids=training.create_tiny_dataset()[0]["input_ids"][None])
+        return float(self.model.active_peft_config.lora_alpha), 1, {}
+
+
+@pytest.mark.parametrize("runs_model", [True, False])
+def test_refused_client_signs_no_metric(cluster, runs_model):
+    # The last model of an earlier run has a report.
+    number = run_rounds(cluster, TrainingClient(), 1).round_number
+    wrong, right = EvaluatingClient(), EvaluatingClient()
+    wrong.runs_model = right.runs_model = runs_model
+    wrong.model.active_peft_config.lora_alpha += 1
+    assert_refused(cluster, wrong, "lora_alpha", reported_metrics=["loss"])
+    run_rounds(cluster, right, 1, reported_metrics=["loss"])
+    losses = [item.metrics["loss"] for item in cluster.get_client().list_metrics(number, number + 1)]
+    assert losses == [right.model.active_peft_config.lora_alpha] * 2
+
+
+def test_tied_parameter_may_hold_the_values_of_either_name(tmp_path):
+    """Another member's noise has made the global model's two copies differ."""
+    sizes = {"hidden_size": 16, "intermediate_size": 24, "num_hidden_layers": 1, "num_attention_heads": 2}
+    LlamaForCausalLM(LlamaConfig(**sizes, vocab_size=32, tie_word_embeddings=True)).save_pretrained(tmp_path)
+    model = get_peft_model(LlamaForCausalLM.from_pretrained(tmp_path), LoraConfig(r=2))
+    model.save_pretrained(tmp_path / "initial", save_embedding_layers=True)
+    start = load_file(tmp_path / "initial" / "adapter_model.safetensors")
+    start["base_model.model.lm_head.weight"] += 1
+    observer = ModelObserver(load_pinned_model(tmp_path / "initial", None, None)[0], start, None)
+    load_adapter_tensors(model, start)
+    with observer.observe_models():
+        model(input_ids=torch.zeros(1, 2, dtype=torch.long))
+    assert observer.check_update(start)

@@ -94,7 +94,15 @@ def test_script_that_cannot_follow_the_plan_is_refused(create_task, tmp_path):
     hyperparameters = {"lr_scheduler_type": "cosine", "per_device_train_batch_size": 2, "push_to_hub": False}
     task = create_task(hyperparameters, steps=3, last_round=3)
     for options, message in [
-        ({"is_added_later": True, "max_steps": 9}, "lr_scheduler_type differs from the plan's 'cosine'"),
+        (
+            {
+                "is_added_later": True,
+                "max_steps": 9,
+                "lr_scheduler_type": "reduce_lr_on_plateau",
+                "eval_strategy": "epoch",
+            },
+            "cannot change to the plan's .*cosine",
+        ),
         ({"is_added_later": True, "lr_scheduler_type": "cosine"}, "max_steps=4, expected 9"),
         ({"per_device_train_batch_size": 4}, "per_device_train_batch_size differs"),
         ({"callback": {"reported_metrics": ["accuracy"]}}, "reported_metrics is .'accuracy'."),

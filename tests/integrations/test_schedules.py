@@ -4,7 +4,8 @@ import pytest
 
 pytest.importorskip("peft")
 
-from torch.optim.lr_scheduler import LinearLR
+import torch
+from torch.optim.lr_scheduler import ConstantLR, CyclicLR, LambdaLR, LinearLR, OneCycleLR, SequentialLR
 
 from fedvault import InvalidInputError
 from tests.integrations import training
@@ -26,8 +27,8 @@ def list_decay(steps, step_count):
     return [1 - step / step_count for step in steps]
 
 
-def train_until_crash(task, directory, step):
-    trainer, _ = create_trainer(task, directory, save_strategy="steps", save_steps=step)
+def train_until_crash(task, directory, step, **arguments):
+    trainer, _ = create_trainer(task, directory, save_strategy="steps", save_steps=step, **arguments)
     trainer.add_callback(training.CrashCallback())
     with task.run_responding_peers(), pytest.raises(training.CrashError):
         trainer.train()
@@ -67,11 +68,11 @@ def test_script_with_its_own_length_fails_if_the_plan_outgrows_it(create_task, t
     assert task.client.get_model().round_number == 1
 
 
-def test_script_keeps_a_deleted_last_round(create_task, tmp_path):
+def test_script_fails_at_the_end_of_its_schedule_if_last_round_is_deleted(create_task, tmp_path):
     task = create_task(HYPERPARAMETERS, last_round=2)
     trainer, recorder = create_trainer(task, tmp_path)
     trainer.add_callback(StepActions({3: lambda: task.change_plan({}, last_round=None)}))
-    with task.run_responding_peers():
+    with task.run_responding_peers(), pytest.raises(InvalidInputError, match="continues with round 3"):
         trainer.train()
     assert_factors(recorder, list_decay(range(8), 8))
 
@@ -120,3 +121,83 @@ def test_scheduler_that_cannot_follow_the_plan_is_refused(create_task, tmp_path)
     with pytest.raises(InvalidInputError, match=r"LinearLR .* cannot follow plan.last_round"):
         trainer.train()
     assert recorder.groups == []
+
+
+def create_trainer_with_scheduler(task, directory, create_scheduler):
+    model = training.load_tiny_model()
+    optimizer = torch.optim.AdamW([item for item in model.parameters() if item.requires_grad], 0.03)
+    return create_trainer(task, directory, model=model, optimizers=(optimizer, create_scheduler(optimizer)))
+
+
+@pytest.mark.parametrize(
+    "create_scheduler",
+    [
+        lambda optimizer: SequentialLR(optimizer, [LinearLR(optimizer), ConstantLR(optimizer, 1.0)], [2]),
+        lambda optimizer: OneCycleLR(optimizer, 0.03, total_steps=10),
+        lambda optimizer: CyclicLR(optimizer, 0.003, 0.03, 2),
+    ],
+    ids=["sequential", "one_cycle", "cyclic"],
+)
+def test_planned_rate_is_the_peak_of_the_scripts_own_schedule(create_task, tmp_path, create_scheduler):
+    task = create_task(HYPERPARAMETERS, steps=4, last_round=1)
+    trainer, recorder = create_trainer_with_scheduler(task, tmp_path, create_scheduler)
+    with task.run_responding_peers():
+        trainer.train()
+    assert max(group["lr"] for group in recorder.groups) == pytest.approx(LEARNING_RATE)
+
+
+@pytest.mark.parametrize(
+    ("hyperparameters", "message"),
+    [(HYPERPARAMETERS, "at most the plan's 0.001"), ({"warmup_steps": 2}, "ignores the plan's warmup_steps")],
+)
+def test_own_scheduler_that_ignores_the_plan_is_refused(create_task, tmp_path, hyperparameters, message):
+    task = create_task(hyperparameters, steps=4, last_round=1)
+    trainer, _ = create_trainer_with_scheduler(task, tmp_path, lambda item: LambdaLR(item, lambda step: 3))
+    with task.run_responding_peers(), pytest.raises(InvalidInputError, match=message):
+        trainer.train()
+    assert task.client.get_round().updates == []
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_deleted_hyperparameters_return_to_the_scripts_values(create_task, tmp_path, is_resumed):
+    planned = {"learning_rate": 1e-4, "weight_decay": 0.5, "lr_scheduler_type": "linear"}
+    task = create_task(planned, steps=4, last_round=2)
+    if is_resumed:
+        train_until_crash(task, tmp_path, 2, learning_rate=LEARNING_RATE, lr_scheduler_type="constant")
+    task.change_plan(dict.fromkeys(planned))
+    trainer, recorder = create_trainer(
+        task, tmp_path, learning_rate=LEARNING_RATE, lr_scheduler_type="constant"
+    )
+    with task.run_responding_peers():
+        trainer.train(resume_from_checkpoint=is_resumed)
+    assert (recorder.groups[-5]["lr"], recorder.groups[-5]["weight_decay"]) == (
+        pytest.approx(1e-4 * 5 / 8),
+        0.5,
+    )
+    assert [(group["lr"], group["weight_decay"]) for group in recorder.groups[-4:]] == [
+        (pytest.approx(LEARNING_RATE), 0)
+    ] * 4
+
+
+def test_script_that_starts_after_a_change_of_the_schedule_follows_each_rounds_plan(create_task, tmp_path):
+    task = create_task(HYPERPARAMETERS | {"warmup_steps": 2}, steps=4, last_round=2)
+    task.change_plan({"warmup_steps": 8})
+    trainer, recorder = create_trainer(task, tmp_path)
+    with task.run_responding_peers():
+        trainer.train()
+    assert_factors(recorder, [0, 0.5, 1, 5 / 6, *(step / 8 for step in range(4, 8))])
+
+
+class TinyStream(torch.utils.data.IterableDataset):
+    def __iter__(self):
+        return iter(training.create_tiny_dataset())
+
+
+@pytest.mark.parametrize(("plan", "max_steps", "step_count"), [({}, 100, 8), ({"steps": 3}, 1, 6)])
+def test_finite_stream_is_repeated_until_the_last_round(create_task, tmp_path, plan, max_steps, step_count):
+    task = create_task(last_round=2, **plan)
+    trainer, recorder = create_trainer(task, tmp_path, dataset=TinyStream(), max_steps=max_steps)
+    assert 0 < trainer.args.max_steps <= 100, "the Trainer loops max_steps times in each pass"
+    with task.run_responding_peers():
+        trainer.train()
+    assert (len(task.get_models(MEMBER)), len(recorder.groups)) == (3, step_count)

@@ -41,7 +41,16 @@ def copy_adapter(model, spec):
 
 
 def create_trainer(
-    task, directory, *, model=None, is_added_later=False, delay_seconds=0, callback=None, **arguments
+    task,
+    directory,
+    *,
+    model=None,
+    dataset=None,
+    is_added_later=False,
+    delay_seconds=0,
+    callback=None,
+    optimizers=(None, None),
+    **arguments,
 ):
     """Return a Trainer whose own length is 4 steps, and its recorder."""
     defaults = {"per_device_train_batch_size": 2, "num_train_epochs": 1, "save_strategy": "no"}
@@ -52,8 +61,9 @@ def create_trainer(
     trainer = Trainer(
         model or training.load_tiny_model(),
         TrainingArguments(directory, use_cpu=True, disable_tqdm=True, **(defaults | arguments)),
-        train_dataset=training.create_tiny_dataset(),
+        train_dataset=dataset or training.create_tiny_dataset(),
         eval_dataset=training.create_tiny_dataset()[:6],
+        optimizers=optimizers,
         callbacks=[] if is_added_later else callbacks,
     )
     for item in callbacks if is_added_later else ():

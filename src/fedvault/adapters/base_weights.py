@@ -17,6 +17,7 @@ from transformers.core_model_loading import revert_weight_conversion
 
 from fedvault.adapters import base_model as checkpoints
 from fedvault.adapters.names import normalize_name
+from fedvault.adapters.rewritten_weights import Rewrite, find_rewrite
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 
@@ -24,24 +25,48 @@ _COMPARED_ROW_COUNT = 16
 # The tolerances cover rounding to bfloat16 after float16, and float16's subnormal values.
 _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE = 2**-7, 2**-23
 _FLOAT_CODES = ("F16", "BF16", "F32", "F64")
+_LOADING_ADVICE = (
+    "Load the base model with from_pretrained, and neither modify it nor merge an adapter. With PiSSA or "
+    "OLoRA, load it again for each adapter"
+)
+STATISTICS_ADVICE = (
+    "Running statistics are not part of the adapter, so the member's model would differ from the global one. "
+    "Keep their modules in evaluation mode"
+)
 
 
 @dataclass(frozen=True)
 class _BaseParameter:
     """A parameter outside the adapter. `values` has its first rows, or is None if loading changes them.
 
-    Tied parameters have the same `identifier`.
+    Tied parameters have the same `identifier`. `rewrite` is how loading has changed the stored values.
     """
 
     identifier: int | str
     shape: tuple[int, ...]
     values: Any | None
+    rewrite: Rewrite | None = None
 
 
 def _count_frozen_rows(row_count: int, token_indices: list[int] | dict[str, list[int]]) -> int:
     """Return `row_count` without the trailing rows that the adapter's trainable tokens replace."""
     trained = set(chain(*token_indices.values()) if isinstance(token_indices, dict) else token_indices)
     return next((count for count in range(row_count, 0, -1) if count - 1 not in trained), 0)
+
+
+def get_running_statistics(model: Any) -> dict[str, Any]:
+    """Return the buffers that BatchNorm and similar modules change in training, by name."""
+    return {
+        name: item for name, item in model.named_buffers() if name.endswith(("running_mean", "running_var"))
+    }
+
+
+def _undo_replication(name: str, layer_ranges: list[list[int]]) -> str:
+    """Return the name that a parameter had before LoraConfig.layer_replication."""
+    sources = [index for start, end in layer_ranges for index in range(start, end)]
+    return re.sub(
+        r"\b(layers|layer|h)\.(\d+)\.", lambda match: f"{match[1]}.{sources[int(match[2])]}.", name, count=1
+    )
 
 
 def _index_base_parameters(model: Any, spec: AdapterSpec) -> dict[str, _BaseParameter]:
@@ -53,23 +78,27 @@ def _index_base_parameters(model: Any, spec: AdapterSpec) -> dict[str, _BasePara
     adapter_ids = {
         id(parameter) for name, parameter in named.items() if normalize_name(name) in adapter_names
     }
-    rewrites_weights = str(config.get("init_lora_weights")).lower() in ("pissa", "olora")
     parameters = {}
-    for name, parameter in named.items():
-        # Quantized weights are subclasses of Parameter, integers or 8-bit floats.
-        is_plain = type(parameter) in (torch.nn.Parameter, DTensor) and parameter.is_floating_point()
+    for name, parameter in (named | get_running_statistics(model.get_base_model())).items():
         is_peft_copy = not {"original_module", *model.peft_config}.isdisjoint(name.split("."))
-        if not is_plain or parameter.element_size() == 1 or is_peft_copy or id(parameter) in adapter_ids:
+        if is_peft_copy or id(parameter) in adapter_ids:
+            continue
+        # Quantized weights are subclasses of Parameter, integers or 8-bit floats.
+        is_plain = type(parameter) in (torch.nn.Parameter, torch.Tensor, DTensor)
+        if not (is_plain and parameter.is_floating_point()) or parameter.element_size() == 1:
             continue
         segments, shape = normalize_name(name).split("."), tuple(parameter.shape)
         if "token_adapter" in segments:
             shape = (_count_frozen_rows(shape[0], config["trainable_token_indices"]), *shape[1:])
         # Under FSDP, rank 0 has the first rows.
         values = parameter.detach().to_local() if isinstance(parameter, DTensor) else parameter.detach()
-        if parameter.is_meta or (rewrites_weights and "base_layer" in segments):
-            values = None
         base_name = ".".join(item for item in segments if item not in ("base_layer", "token_adapter"))
-        parameters[base_name] = _BaseParameter(id(parameter), shape, values)
+        if layer_ranges := config.get("layer_replication"):
+            base_name = _undo_replication(base_name, layer_ranges)
+        rewrite = find_rewrite(model, name, str(config.get("init_lora_weights")).lower())
+        parameters[base_name] = _BaseParameter(
+            id(parameter), shape, None if parameter.is_meta else values, rewrite
+        )
     return parameters
 
 
@@ -85,7 +114,10 @@ def _convert_to_checkpoint(
     # Loading fused or split the remaining ones. Undoing that copies their values, so it is done by layer.
     for _, layer_names in groupby(sorted(names.values()), lambda name: re.findall(r"\.\d+\.", name)[:1]):
         layer = {name: parameters[name] for name in layer_names}
-        if all(item.values is not None and item.values.shape == item.shape for item in layer.values()):
+        if all(
+            item.values is not None and item.values.shape == item.shape and not item.rewrite
+            for item in layer.values()
+        ):
             tensors = revert_weight_conversion(
                 base_model, {name: item.values for name, item in layer.items()}
             )
@@ -111,8 +143,11 @@ def _covers_shape(stored: tuple[int, ...], loaded: tuple[int, ...]) -> bool:
     return stored[1:] == loaded[1:] and stored[:1] >= loaded[:1]
 
 
-def _has_equal_rows(values: Any, stored: checkpoints.CheckpointTensor, key: str) -> bool:
-    actual = values[: min(_COMPARED_ROW_COUNT, stored.shape[0])]
+def _has_equal_rows(item: _BaseParameter, stored: checkpoints.CheckpointTensor, key: str) -> bool:
+    assert item.values is not None
+    actual = item.values[: min(_COMPARED_ROW_COUNT, stored.shape[0])]
+    if item.rewrite:
+        return item.rewrite.has_rows(actual, stored.path, key)
     with safe_open(stored.path, "pt") as file:
         return equals_after_rounding(actual, file.get_slice(key)[: len(actual)])
 
@@ -132,10 +167,10 @@ def _check_loaded_weights(model: Any, spec: AdapterSpec, directory: Path) -> Non
             continue
         found_ids.add(item.identifier)
         is_comparable = item.shape and item.values is not None and not is_dequantized
-        if is_comparable and not _has_equal_rows(item.values, stored[key], key):
+        if is_comparable and not _has_equal_rows(item, stored[key], key):
             raise InvalidInputError(
                 f"the base model's parameter {name} differs from {source}. "
-                "Load the base model with from_pretrained, and neither modify it nor merge an adapter"
+                f"{STATISTICS_ADVICE if '.running_' in name else _LOADING_ADVICE}"
             )
     if names := [name for identifier, name in missing_names.items() if identifier not in found_ids]:
         raise InvalidInputError(

@@ -49,18 +49,39 @@ def get_adapter_tensors(model: Any, spec: AdapterSpec) -> dict[str, Any]:
     return tensors
 
 
-def get_update_tensors(model: Any, spec: AdapterSpec, start_tensors: Mapping[str, Array]) -> dict[str, Any]:
+def get_16_bit_dtypes(model: Any) -> dict[str, str]:
+    """Return the dtype's name for each tensor of a PeftModel's active adapter that has 16 bits."""
+    tensors = _export_tensors(model)
+    return {
+        name: str(tensors[key].dtype).removeprefix("torch.")
+        for name, key in normalize_names(tensors).items()
+        if tensors[key].element_size() == 2
+    }
+
+
+def _round_to_spec(tensors: dict[str, Any], spec: AdapterSpec) -> dict[str, Any]:
+    """PEFT converts a 16-bit adapter to float32 when a Trainer resumes from a checkpoint."""
+    if spec.dtype == "float32":
+        return tensors
+    dtype = getattr(torch, spec.dtype)
+    return {key: item.to(dtype) if item.dtype == torch.float32 else item for key, item in tensors.items()}
+
+
+def get_update_tensors(
+    model: Any, spec: AdapterSpec, start_tensors: Mapping[str, Array], load_dtypes: Mapping[str, str]
+) -> dict[str, Any]:
     """Return the adapter that was trained from `start_tensors`, without the rounding of loading them.
 
     TRL trains a QLoRA adapter in bfloat16. In a float32 update, that rounding would undo small changes of
-    the global model in every round.
+    the global model in every round. `load_dtypes` is the result of `get_16_bit_dtypes` at that load.
     """
     tensors = get_adapter_tensors(model, spec)
     for name, key in normalize_names(tensors).items():
-        if spec.dtype == "float32" and tensors[key].element_size() == 2:
-            start, trained = torch.tensor(start_tensors[name]), tensors[key].cpu()
-            tensors[key] = start + (trained.float() - start.to(trained.dtype).float())
-    return tensors
+        dtype = getattr(torch, load_dtypes[name]) if name in load_dtypes else tensors[key].dtype
+        if spec.dtype == "float32" and dtype.itemsize == 2:
+            start = torch.tensor(start_tensors[name])
+            tensors[key] = start + (tensors[key].cpu().float() - start.to(dtype).float())
+    return _round_to_spec(tensors, spec)
 
 
 def _check_lora_config(model: Any, spec: AdapterSpec) -> None:
@@ -79,10 +100,12 @@ def export_checked_tensors(
     return get_adapter_tensors(model, spec)
 
 
-def check_model(model: Any, spec: AdapterSpec) -> None:
+def check_model(model: Any, spec: AdapterSpec, *, is_resumed: bool = False) -> None:
     """Raise InvalidInputError if the updates of a PeftModel would not meet `spec`, before any training."""
     _check_lora_config(model, spec)
     tensors = get_adapter_tensors(model, spec)
+    if is_resumed:
+        tensors = _round_to_spec(tensors, spec)
     build_payload(tensors, spec)
     for name, tensor in tensors.items():
         if spec.dtype != "float32" and tensor.dtype != getattr(torch, spec.dtype):

@@ -94,16 +94,31 @@ class _FlowerMember:
         self._allow_unchecked_model = allow_unchecked_model
         self._trained_round = 0
         self._evaluated_round: int | None = None
+        self._pending_report: tuple[int, Mapping[str, float], int] | None = None
         self._step_seconds = 0.0
 
     def report_metrics(self, model: Model, names: Sequence[str]) -> None:
+        """A report is permanent. If no PeftModel ran, it waits for a training call that passes its checks."""
         if names and self._evaluated_round != model.round_number:
             config = {**model.plan.hyperparameters, "server-round": model.round_number}
-            results, example_count = self._node.evaluate(self._order_tensors(model.tensors), config)
-            self._participant.report_metrics(
-                model.round_number, select_metrics(results, names), example_count
-            )
+            observer = self._create_observer(model.tensors)
+            with observer.observe_models(needs_gradients=False) if observer else nullcontext():
+                results, example_count = self._node.evaluate(self._order_tensors(model.tensors), config)
+            is_checked = bool(observer and observer.check_models())
+            self._pending_report = model.round_number, select_metrics(results, names), example_count
             self._evaluated_round = model.round_number
+            if is_checked or self._trained_round or self._allow_unchecked_model:
+                self._send_pending_report()
+
+    def _send_pending_report(self) -> None:
+        report, self._pending_report = self._pending_report, None
+        if report:
+            self._participant.report_metrics(*report)
+
+    def _create_observer(self, tensors: Tensors) -> "ModelObserver | None":
+        return (
+            ModelObserver(self._participant.spec, tensors, self._base_model_directory) if _HAS_PEFT else None
+        )
 
     def complete_round(self, model: Model, config: Mapping[str, Any]) -> Model:
         """Train from `model`, submit the result, and return the model to train from next."""
@@ -115,6 +130,7 @@ class _FlowerMember:
             self._trained_round, tensors = model.next_round, self._participant.start_tensors
             while True:
                 tensors = self._train_update(model, config, tensors)
+                self._send_pending_report()
                 with suppress(RepeatedUpdateError):
                     return self._participant.complete_round(model.next_round, tensors)
 
@@ -138,7 +154,7 @@ class _FlowerMember:
 
     def _call_train(self, config: Mapping[str, Any], start: Tensors) -> Tensors:
         spec = self._participant.spec
-        observer = ModelObserver(spec, start, self._base_model_directory) if _HAS_PEFT else None
+        observer = self._create_observer(start)
         with observer.observe_models() if observer else nullcontext():
             tensors = self._node.train(self._order_tensors(start), config)
         update = PayloadLayout(spec).get_tensors(build_payload(tensors, spec))

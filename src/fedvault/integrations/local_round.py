@@ -6,8 +6,14 @@ from typing import Any
 import msgspec
 import torch
 
+from fedvault.adapters.base_weights import STATISTICS_ADVICE, get_running_statistics
 from fedvault.adapters.payload import Array
-from fedvault.adapters.peft_models import check_adapter_active, get_adapter_parameters, load_adapter_tensors
+from fedvault.adapters.peft_models import (
+    check_adapter_active,
+    get_16_bit_dtypes,
+    get_adapter_parameters,
+    load_adapter_tensors,
+)
 from fedvault.errors import InvalidInputError
 from fedvault.integrations import optimizers
 from fedvault.integrations.optimizers import sample_elements
@@ -27,6 +33,7 @@ class Progress(msgspec.Struct):
     overflow_step_count: int = 0
     max_learning_rate: float = 0.0
     weight_copy_keys: set[str] = set()
+    load_dtypes: dict[str, str] = {}
 
 
 class LocalRound:
@@ -50,6 +57,7 @@ class LocalRound:
         self._other_parameters = {
             name: item for name, item in model.named_parameters() if item in other_tensors
         }
+        self._statistics = {name: item.clone() for name, item in get_running_statistics(model).items()}
         self._sample = self._parent_sample = self._replaced_sample = sample_elements(self._parameters)
 
     def load_parent(
@@ -60,7 +68,19 @@ class LocalRound:
         self._find_weight_copies()
         self._replaced_sample = sample_elements(self._parameters)
         self._load_tensors(tensors, keep_offsets=not is_new_run)
-        self.progress = Progress(round_number, fingerprint, weight_copy_keys=self.progress.weight_copy_keys)
+        self.progress = Progress(
+            round_number,
+            fingerprint,
+            weight_copy_keys=self.progress.weight_copy_keys,
+            load_dtypes=get_16_bit_dtypes(self.model),
+        )
+
+    def restore_frozen_tensors(self, start_tensors: Mapping[str, Array]) -> None:
+        """Continue a checkpoint's round. PEFT may have left the spec's frozen embeddings out of it."""
+        trained = [parameter.detach().clone() for parameter in self._parameters]
+        load_adapter_tensors(self.model, start_tensors)
+        for parameter, values in zip(self._parameters, trained, strict=True):
+            parameter.detach().copy_(values)
 
     def holds_parent(self) -> bool:
         """Return whether the adapter still has the weights of load_parent."""
@@ -87,6 +107,9 @@ class LocalRound:
                     f"parameter {name} is trained but is not part of the adapter, so the update would not "
                     "fit the global model's base weights. Set its requires_grad to False"
                 )
+        for name, values in self._statistics.items():
+            if not torch.equal(self.model.get_buffer(name), values):
+                raise InvalidInputError(f"training changes the buffer {name}. {STATISTICS_ADVICE}")
         learning_rates = [float(group.get("lr") or 0) for group in self._optimizer.param_groups]
         self.progress.max_learning_rate = max(self.progress.max_learning_rate, *learning_rates)
         if not self.has_used_gradient():

@@ -23,13 +23,17 @@ from fedvault.integrations.updates import Tensors
 
 
 def _check_loaded_tensors(tensors: dict[str, Any], start: Tensors) -> None:
-    for name, key in normalize_names(tensors).items():
-        if name in start and not (
-            tensors[key].shape == start[name].shape
-            and equals_after_rounding(tensors[key], torch.tensor(start[name]))
-        ):
+    """A tied parameter can hold only one of its names' values, which differ once a member adds noise."""
+    loaded = {name: tensors[key] for name, key in normalize_names(tensors).items() if name in start}
+    equal_addresses = {
+        tensor.data_ptr()
+        for name, tensor in loaded.items()
+        if tensor.shape == start[name].shape and equals_after_rounding(tensor, torch.tensor(start[name]))
+    }
+    for name, tensor in loaded.items():
+        if tensor.data_ptr() not in equal_addresses:
             raise InvalidInputError(
-                f"tensor {name} differs from the received one at the first training step. Load every array, "
+                f"tensor {name} differs from the received one when the model first runs. Load every array, "
                 "in the order of tensor_names"
             )
 
@@ -59,14 +63,14 @@ class ModelObserver:
         self._model: Any = None
 
     @contextmanager
-    def observe_models(self) -> Iterator[None]:
-        """Check each PeftModel when any part of its adapter first runs with gradients on this thread."""
+    def observe_models(self, *, needs_gradients: bool = True) -> Iterator[None]:
+        """Check each PeftModel when any part of its adapter first runs on this thread."""
         seen_modules, thread_id = WeakSet[Any](), threading.get_ident()
 
         def check_module(module: Any, inputs: Any) -> None:
             if torch.compiler.is_compiling() or threading.get_ident() != thread_id:
                 return
-            if not torch.is_grad_enabled() or module in seen_modules:
+            if (needs_gradients and not torch.is_grad_enabled()) or module in seen_modules:
                 return
             seen_modules.update(module.modules())
             for model in _find_peft_models(module):
@@ -83,14 +87,18 @@ class ModelObserver:
         with register_module_forward_pre_hook(check_module) as handle:
             yield
 
+    def check_models(self) -> bool:
+        """Return whether a PeftModel ran; raise InvalidInputError if each one that ran is wrong."""
+        if self._model is None and self._errors:
+            raise InvalidInputError(f"the Flower client's PeftModel: {self._errors[0]}")
+        return self._model is not None
+
     def check_update(self, update: Tensors) -> bool:
         """Return whether a PeftModel ran; raise InvalidInputError if it or the order of `update` is wrong.
 
         `update` need not equal the model's tensors, because a mod may clip it or add noise.
         """
-        if self._model is None:
-            if self._errors:
-                raise InvalidInputError(f"the Flower client's PeftModel: {self._errors[0]}")
+        if not self.check_models():
             return False
         tensors = get_adapter_tensors(self._model, self._spec)
         trained = {

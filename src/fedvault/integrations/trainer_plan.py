@@ -1,14 +1,17 @@
 """Application of a task's plan to the arguments and the optimizer of a Trainer."""
 
+import gc
 import logging
 import math
 from typing import Any
 
 import msgspec
-from transformers import SchedulerType
+from transformers import SchedulerType, Trainer
+from transformers.trainer_utils import has_length
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.plans import NUMERIC_TYPES, OPTIMIZER_TYPES, Plan
+from fedvault.integrations.trainer_schedule import Schedule
 
 # Other members decide the plan, so it sets no other argument: some name paths, or upload the model.
 _SCHEDULE_TYPES = {"lr_scheduler_type": SchedulerType, "warmup_steps": NUMERIC_TYPES["warmup_steps"]}
@@ -29,13 +32,60 @@ def _convert_values(plan: Plan, types: dict[str, Any]) -> dict[str, Any]:
     return values
 
 
-def configure_arguments(args: Any, plan: Plan, steps_per_round: int | None) -> None:
-    """Set the TrainingArguments from which a Trainer builds its optimizer, its schedule and its loop."""
-    for name, value in _convert_values(plan, _SCHEDULE_TYPES | OPTIMIZER_TYPES).items():
-        setattr(args, name, value)
-    if plan.last_round is not None:
+def _get_peak_rate(optimizer: Any, scheduler: Any) -> float:
+    """OneCycleLR and CyclicLR start below their peak."""
+    group = optimizer.param_groups[0]
+    default_rate = group.get("max_lr", group.get("initial_lr", group["lr"]))
+    return float(getattr(scheduler, "max_lrs", [default_rate])[0])
+
+
+def _list_decayed_groups(optimizer: Any) -> list[dict[str, Any]]:
+    """The Trainer has a group without decay, for biases and normalization weights."""
+    return [group for group in optimizer.param_groups if any(tensor.ndim > 1 for tensor in group["params"])]
+
+
+def read_values(args: Any, optimizer: Any, scheduler: Any) -> dict[str, Any]:
+    """Return each hyperparameter that a plan can replace. Those of `optimizer`, if not None, precede."""
+    values = {name: getattr(args, name) for name in _SCHEDULE_TYPES | OPTIMIZER_TYPES}
+    if optimizer is not None:
+        group = (_list_decayed_groups(optimizer) or optimizer.param_groups)[0]
+        found = {"weight_decay": group.get("weight_decay"), "adam_epsilon": group.get("eps")}
+        found |= zip(("adam_beta1", "adam_beta2"), group.get("betas") or (), strict=False)
+        values |= {name: value for name, value in found.items() if isinstance(value, int | float)}
+        if optimizer.param_groups[0].get("lr") is not None:
+            values["learning_rate"] = _get_peak_rate(optimizer, scheduler)
+    return values
+
+
+def select_values(plan: Plan, current: dict[str, Any], script_values: dict[str, Any]) -> dict[str, Any]:
+    """Return the plan's values, and the script's for each entry that a proposal has deleted.
+
+    `current` is the result of `read_values`. `script_values` keeps each one that a plan has replaced.
+    """
+    values = _convert_values(plan, _SCHEDULE_TYPES | OPTIMIZER_TYPES)
+    for name in values:
+        script_values.setdefault(name, current[name])
+    return script_values | values
+
+
+def _has_stream(state: Any) -> bool:
+    """Return whether the Trainer of `state` has a data set without a length. No event names the Trainer."""
+    trainers = (item for item in gc.get_objects() if issubclass(type(item), Trainer))
+    datasets = (item.train_dataset for item in trainers if getattr(item, "state", None) is state)
+    return any(dataset is not None and not has_length(dataset) for dataset in datasets)
+
+
+def configure_length(args: Any, state: Any, last_round: int | None, steps_per_round: int | None) -> bool:
+    """Return whether `last_round` replaces the script's length. A stream's epoch has no known length."""
+    if last_round is None:
+        return False
+    if not _has_stream(state):
         args.num_train_epochs = _UNBOUNDED_ROUND_COUNT
         args.max_steps = args.num_train_epochs * steps_per_round if steps_per_round else -1
+        return True
+    # The Trainer repeats a stream without limit, but loops max_steps times in each pass, also after its end.
+    args.max_steps = max(args.max_steps, last_round * (steps_per_round or 0))
+    return steps_per_round is not None
 
 
 def check_length(state: Any, round_count: int, steps_per_round: int | None) -> None:
@@ -68,37 +118,58 @@ def warn_of_unused_names(args: Any, plan: Plan) -> None:
 
 def _scale_learning_rates(optimizer: Any, scheduler: Any, learning_rate: float) -> None:
     """Keep the schedule, and the ratios between parameter groups."""
-    groups = optimizer.param_groups
-    for group in groups:
+    for group in optimizer.param_groups:
         group.setdefault("initial_lr", group["lr"])
-    if (reference := groups[0]["initial_lr"]) == learning_rate:
+    if (reference := _get_peak_rate(optimizer, scheduler)) == learning_rate:
         return
     if not reference:
         raise InvalidInputError(f"the optimizer's learning rate is 0, expected the plan's {learning_rate}")
-    for group in groups:
-        for key in ("lr", "initial_lr"):
+    for group in optimizer.param_groups:
+        for key in group.keys() & {"lr", "initial_lr", "max_lr", "min_lr"}:
             group[key] = group[key] / reference * learning_rate
-    if hasattr(scheduler, "base_lrs"):
-        scheduler.base_lrs = [group["initial_lr"] for group in groups]
+    schedulers = [scheduler]
+    for item in schedulers:
+        # SequentialLR and ChainedScheduler have no public access to their parts.
+        schedulers += getattr(item, "_schedulers", [])
+        for name in ("base_lrs", "max_lrs"):
+            if hasattr(item, name):
+                setattr(item, name, [rate / reference * learning_rate for rate in getattr(item, name)])
 
 
-def apply_hyperparameters(plan: Plan, args: Any, optimizer: Any, scheduler: Any) -> None:
-    """Apply a round's values; raise InvalidInputError if the Trainer was built with a different fixed one."""
+def check_peak_rate(plan: Plan, optimizer: Any) -> None:
+    """Raise InvalidInputError if a script's own scheduler has set a rate above the plan's."""
+    peak_rate = _convert_values(plan, OPTIMIZER_TYPES).get("learning_rate", math.inf)
+    if (rate := float(optimizer.param_groups[0].get("lr") or 0)) > peak_rate * (1 + 1e-6):
+        raise InvalidInputError(
+            f"the scheduler has set the learning rate {rate:g}, expected at most the plan's {peak_rate:g}"
+        )
+
+
+def check_arguments_match(plan: Plan, args: Any, has_custom_schedule: bool) -> None:
+    """Raise InvalidInputError if the plan has a value that this Trainer cannot apply."""
     for name, value in plan.hyperparameters.items():
-        if name not in OPTIMIZER_TYPES and getattr(args, name, value) != value:
-            hint = f", or {_CONSTRUCTOR_HINT}" if name in _SCHEDULE_TYPES else ""
+        if name in _SCHEDULE_TYPES and has_custom_schedule:
             raise InvalidInputError(
-                f"TrainingArguments.{name} differs from the plan's {value!r}. Restart with that value{hint}"
+                f"the script's own scheduler ignores the plan's {name}={value!r}. Let the Trainer create it"
             )
-    values = _convert_values(plan, OPTIMIZER_TYPES)
-    for name, value in values.items():
-        setattr(args, name, value)
+        if name not in _SCHEDULE_TYPES | OPTIMIZER_TYPES and getattr(args, name, value) != value:
+            raise InvalidInputError(
+                f"TrainingArguments.{name} differs from the plan's {value!r}. Restart with that value"
+            )
+
+
+def apply_hyperparameters(
+    values: dict[str, Any], args: Any, optimizer: Any, scheduler: Any, schedule: Schedule
+) -> None:
+    """Apply the result of `select_values` to a round."""
+    for name in values.keys() & OPTIMIZER_TYPES:
+        setattr(args, name, values[name])
     if "learning_rate" in values:
         _scale_learning_rates(optimizer, scheduler, values["learning_rate"])
+    schedule.set_arguments({name: values[name] for name in values.keys() & _SCHEDULE_TYPES})
+    for group in _list_decayed_groups(optimizer) if "weight_decay" in values else ():
+        group["weight_decay"] = values["weight_decay"]
     for group in optimizer.param_groups:
-        # The Trainer has a group without decay, for biases and normalization weights.
-        if "weight_decay" in values and any(tensor.ndim > 1 for tensor in group["params"]):
-            group["weight_decay"] = values["weight_decay"]
         if "adam_epsilon" in values and isinstance(group.get("eps"), float):
             group["eps"] = values["adam_epsilon"]
         if betas := group.get("betas"):

@@ -1,6 +1,7 @@
 """The learning rate schedule of a Trainer, as a function of the plan and of the parent's ancestry."""
 
 import math
+from collections.abc import Mapping
 from typing import Any
 
 import torch
@@ -21,6 +22,7 @@ class Schedule:
 
     def __init__(self, args: Any, optimizer: Any, scheduler: Any, dataloader: Any, max_steps: int) -> None:
         self._args, self._scheduler, self._max_steps = args, scheduler, max_steps
+        self._step_count = max_steps
         self._default_rate = getattr(optimizer, "defaults", {}).get("lr") or args.learning_rate
         self.steps_per_epoch = (
             math.ceil(len(dataloader) / args.gradient_accumulation_steps) if has_length(dataloader) else None
@@ -40,9 +42,28 @@ class Schedule:
                 "length and add the callback with add_callback"
             )
 
+    @property
+    def is_custom(self) -> bool:
+        """Whether the arguments describe a function, and the scheduler has another."""
+        return not self._follows_arguments and self._create_function(self._max_steps) is not None
+
+    def set_arguments(self, values: Mapping[str, Any]) -> None:
+        """Apply TrainingArguments of the schedule; raise InvalidInputError if that needs a new Trainer."""
+        changed = {name: value for name, value in values.items() if getattr(self._args, name) != value}
+        if not changed:
+            return
+        for name, value in changed.items():
+            setattr(self._args, name, value)
+        if not self._follows_arguments or self._create_function(self._step_count) is None:
+            raise InvalidInputError(
+                f"the Trainer's {type(self._scheduler).__name__} cannot change to the plan's {changed}. "
+                "Restart the script, and pass the callback as Trainer(..., callbacks=[callback])"
+            )
+        self.align_position(self._scheduler.last_epoch, self._step_count)
+
     def align_position(self, step: int, step_count: int) -> None:
         """Continue at `step` of a schedule of `step_count` steps. A custom LambdaLR keeps its length."""
-        scheduler = self._scheduler
+        scheduler, self._step_count = self._scheduler, step_count
         if self._follows_arguments:
             scheduler.lr_lambdas = [self._create_function(step_count)] * len(scheduler.lr_lambdas)
         if isinstance(scheduler, LambdaLR):

@@ -49,6 +49,7 @@ class _Parent:
     plan: Plan
     is_final: bool
     abandoned_round_count: int
+    task_id: str
 
     @classmethod
     def from_model(cls, model: Model, participant: Participant) -> "_Parent":
@@ -61,6 +62,7 @@ class _Parent:
             model.plan,
             model.is_final,
             participant.count_abandoned_rounds(),
+            f"{model.consortium_id}/{model.task}",
         )
 
 
@@ -71,6 +73,10 @@ class _SavedState(msgspec.Struct):
     interval_state: _IntervalState = "empty"
     # The step at which this process last completed a round. Intervals of steps count from it.
     origin_step: int = 0
+    # The consortium and the task, or empty in a checkpoint of release 0.2.
+    task_id: str = ""
+    # The script's own value of each hyperparameter that a plan has replaced.
+    script_values: dict[str, Any] = {}
 
 
 class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
@@ -111,7 +117,9 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         self._schedule: Schedule
         # The plan's latest last_round, if that replaces the script's own length.
         self._planned_last_round: int | None = None
-        self._has_own_scheduler = False
+        # None if the callback was added after the Trainer's construction.
+        self._has_own_scheduler: bool | None = None
+        self._script_values: dict[str, Any] = {}
         self._args: Any = None
         self._optimizer: Any = None
         self._scheduler: Any = None
@@ -128,8 +136,10 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         """The Trainer sends this event only to the callbacks that its constructor receives."""
         with closing(self._consortium):
             self.plan = self._consortium.run_request(Participant.read_plan)
-        trainer_plan.configure_arguments(args, self.plan, self._steps_per_round)
-        self._planned_last_round = self.plan.last_round
+        for name, value in self._select_values(args, kwargs["optimizer"], kwargs["lr_scheduler"]).items():
+            setattr(args, name, value)
+        if trainer_plan.configure_length(args, state, self.plan.last_round, self._steps_per_round):
+            self._planned_last_round = self.plan.last_round
         self._has_own_scheduler = kwargs["lr_scheduler"] is not None
 
     def on_train_begin(
@@ -157,10 +167,19 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             )
             if self._planned_last_round and not self._has_own_scheduler:
                 self._schedule.check_resizable()
+            if self._has_own_scheduler is None:
+                self._has_own_scheduler = self._schedule.is_custom
             self._interval_state, self._origin_step = saved.interval_state, saved.origin_step
+            self._script_values = saved.script_values | self._script_values
             self._spec = self._consortium.run_request(lambda participant: participant.spec)
-            check_model(self._round.model, self._spec)
-            self._set_parent(self._consortium.run_request(join))
+            check_model(self._round.model, self._spec, is_resumed=state.global_step > 0)
+            parent = self._consortium.run_request(join)
+            if saved.task_id not in ("", parent.task_id):
+                # That task may have retracted the training in the optimizer's state.
+                _logger.warning("the checkpoint is of another task, so the optimizer's state is cleared")
+                optimizers.clear_state(optimizer)
+                self._round.progress = Progress(weight_copy_keys=progress.weight_copy_keys)
+            self._set_parent(parent)
             trainer_plan.warn_of_unused_names(args, self.plan)
             if state.global_step == 0 and (round_count := self._count_planned_rounds()):
                 trainer_plan.check_length(state, round_count, self._steps_per_round)
@@ -196,6 +215,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
     def on_pre_optimizer_step(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
         with self._handle_event(state):
             self._round.check_gradients()
+            if self._has_own_scheduler and not self._is_finished():
+                trainer_plan.check_peak_rate(self.plan, self._optimizer)
 
     def on_optimizer_step(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
         with self._handle_event(state):
@@ -229,7 +250,9 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         self._consortium.close()
         if round_count := self._count_planned_rounds():
             if state.global_step >= state.max_steps:
-                trainer_plan.check_length(state, round_count, self._steps_per_round)
+                # An epoch of a stream has at least one step.
+                steps = self._steps_per_round or (None if self._schedule.steps_per_epoch else 1)
+                trainer_plan.check_length(state, round_count, steps)
             _logger.warning(
                 "training ended, but the plan has %d more rounds; restart the script", round_count
             )
@@ -241,10 +264,21 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
                 self._parent.round_number,
                 step_count,
             )
-        # An evaluation mixes a schedule-free optimizer's copy into the adapter.
-        if (step_count or self._round.progress.weight_copy_keys) and not is_adapter_replaced:
+        # Even without a step, the adapter can have the momentum, or a schedule-free optimizer's copy.
+        if not is_adapter_replaced:
             self._load_parent(state, control)
         self._evaluation = None
+        self._check_planned_end()
+
+    def _check_planned_end(self) -> None:
+        """The schedule has reached its end, so the script cannot continue with the task."""
+        limit, number = self._planned_last_round, self._parent.round_number
+        has_left = self._parent.is_final or (self._last_round is not None and number > self._last_round)
+        if limit and number > limit and not has_left:
+            raise InvalidInputError(
+                f"a proposal has deleted plan.last_round={limit}, so the task continues with round {number}. "
+                "Restart the script, which then has its own length and schedule"
+            )
 
     @property
     def _steps_per_round(self) -> int | None:
@@ -260,7 +294,13 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._evaluation = None
             raise
         self._last_progress = self._round.progress
-        saved = _SavedState(self._round.progress, self._interval_state, self._origin_step)
+        saved = _SavedState(
+            self._round.progress,
+            self._interval_state,
+            self._origin_step,
+            self._parent.task_id,
+            self._script_values,
+        )
         state.stateful_callbacks[_STATE_KEY] = msgspec.to_builtins(saved)
 
     def _is_finished(self) -> bool:
@@ -286,7 +326,11 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         )
         is_exhausted = state.global_step >= state.max_steps
         is_at_boundary = is_exhausted or self._is_at_boundary(state)
+        # After an epoch that a deadline cut short, the Trainer resumes at another batch than it had reached.
+        epoch_steps = None if self._steps_per_round else self._schedule.steps_per_epoch
+        is_shifted = bool(epoch_steps and self._origin_step % epoch_steps and state.global_step % epoch_steps)
         if is_current and progress.step_count and not self._is_finished():
+            self._round.restore_frozen_tensors(parent.start_tensors)
             self._follow_plan(state, progress.step_count)
             # The checkpoint of an epoch's last step precedes on_epoch_end, which a resume does not repeat.
             if is_at_boundary:
@@ -301,7 +345,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
                     state.global_step,
                     parent.round_number,
                 )
-        if is_exhausted:
+        if is_exhausted or is_shifted:
             # The Trainer still runs one step if max_steps lies within an epoch.
             self._interval_state = "partial"
 
@@ -322,7 +366,9 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             return
         self._round.prepare_update()
         # Every rank takes part in gathering the embeddings of a sharded base model.
-        tensors = get_update_tensors(self._round.model, self._spec, self._parent.start_tensors)
+        tensors = get_update_tensors(
+            self._round.model, self._spec, self._parent.start_tensors, self._round.progress.load_dtypes
+        )
 
         def complete_round(participant: Participant) -> _Parent | None:
             if self._round.has_used_gradient():
@@ -357,7 +403,14 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         if self._consortium.run_request(lambda participant: participant.needs_state_reset(trained_round)):
             optimizers.clear_state(self._optimizer)
         if not self._is_finished():
-            trainer_plan.apply_hyperparameters(self.plan, self._args, self._optimizer, self._scheduler)
+            is_custom = bool(self._has_own_scheduler) and self._schedule.is_custom
+            trainer_plan.check_arguments_match(self.plan, self._args, is_custom)
+            trainer = self._args, self._optimizer, self._scheduler
+            trainer_plan.apply_hyperparameters(self._select_values(*trainer), *trainer, self._schedule)
+
+    def _select_values(self, args: Any, optimizer: Any, scheduler: Any) -> dict[str, Any]:
+        current = trainer_plan.read_values(args, optimizer, scheduler)
+        return trainer_plan.select_values(self.plan, current, self._script_values)
 
     def _follow_plan(self, state: Any, completed_step_count: int = 0) -> None:
         """Set the schedule and the run's length. Both omit abandoned rounds, and ignore missed steps.

@@ -1,0 +1,106 @@
+"""A Trainer that resumes from a checkpoint submits what an uninterrupted one would."""
+
+import pytest
+
+pytest.importorskip("peft")
+
+import numpy as np
+import torch
+
+from fedvault.integrations.deadlines import Deadline
+from tests.integrations import training
+from tests.integrations.tasks import MEMBER
+from tests.integrations.trainers import StepActions, assert_equal_tensors, copy_adapter, create_trainer
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    return create_module_cluster()
+
+
+def crash_and_resume(task, directory, crash_step, load_model=training.load_tiny_model, **options):
+    """Return the recorder of the resumed Trainer."""
+    saving = {"save_strategy": "steps", "save_steps": crash_step}
+    crashed, _ = create_trainer(task, directory, model=load_model(), **saving, **options)
+    crashed.add_callback(training.CrashCallback())
+    with task.run_responding_peers():
+        with pytest.raises(training.CrashError):
+            crashed.train()
+        resumed, recorder = create_trainer(task, directory, model=load_model(), **options)
+        resumed.train(resume_from_checkpoint=True)
+    return recorder
+
+
+def test_resume_restores_the_frozen_embeddings_that_the_checkpoint_lacks(create_task, tmp_path):
+    training.load_tiny_model().save_pretrained(tmp_path / "initial", save_embedding_layers=True)
+    task = create_task(adapter=tmp_path / "initial", steps=4, last_round=2)
+    assert len(crash_and_resume(task, tmp_path, 6).groups) == 2
+    parent, update = task.client.get_model(1).tensors, task.client.get_update(2, MEMBER).tensors
+    assert not all(".lora_" in name for name in parent)
+    assert all(np.array_equal(parent[name], update[name]) != (".lora_" in name) for name in parent)
+
+
+def load_bfloat16_model():
+    return training.load_tiny_model(dtype=torch.bfloat16, autocast_adapter_dtype=False)
+
+
+def test_resume_does_not_submit_the_rounding_of_a_16_bit_adapter(create_task, tmp_path):
+    """This rate changes no 16-bit weight but the smallest. The rounding of the parent is over 1e-5."""
+    task = create_task({"learning_rate": 1e-7}, steps=4, last_round=1)
+    crash_and_resume(task, tmp_path, 2, load_bfloat16_model)
+    parent, update = task.client.get_model(0).tensors, task.client.get_update(1, MEMBER).tensors
+    assert 0 < max(np.abs(update[name] - parent[name]).max() for name in parent) < 1e-6
+
+
+def test_trainer_of_a_16_bit_task_resumes(create_task, tmp_path):
+    load_bfloat16_model().save_pretrained(tmp_path / "initial")
+    task = create_task({"learning_rate": 0.01}, adapter=tmp_path / "initial", steps=4, last_round=2)
+    assert task.spec.dtype == "bfloat16"
+    assert len(crash_and_resume(task, tmp_path, 2, load_bfloat16_model).groups) == 6
+    assert len(task.get_models(MEMBER)) == 3
+
+
+def raise_crash_error():
+    raise training.CrashError
+
+
+def test_resumed_round_has_a_whole_epoch_after_a_round_that_was_cut_short(create_task, tmp_path, monkeypatch):
+    """Round 1 has 1 of an epoch's 4 steps, and the checkpoint is that of round 2's end."""
+    answers = iter([True])
+    monkeypatch.setattr(Deadline, "is_update_due", lambda deadline: next(answers, False))
+    task = create_task(last_round=3)
+    crashed, _ = create_trainer(task, tmp_path, save_strategy="epoch")
+    crashed.add_callback(StepActions({5: raise_crash_error}))
+    with task.run_responding_peers():
+        with pytest.raises(training.CrashError):
+            crashed.train()
+        resumed, recorder = create_trainer(task, tmp_path)
+        resumed.train(resume_from_checkpoint=True)
+    assert len(recorder.groups) >= 4
+    assert len(task.get_models(MEMBER)) == 4
+
+
+def test_script_that_starts_after_its_last_round_ends_with_the_global_model(create_task, tmp_path):
+    """With accumulation, the Trainer begins a step that it never ends."""
+    task = create_task(steps=2, momentum=0.8)
+    options = {"callback": {"last_round": 1}, "gradient_accumulation_steps": 2}
+    with task.run_responding_peers():
+        create_trainer(task, tmp_path, **options)[0].train()
+    restarted, _ = create_trainer(task, tmp_path, **options)
+    restarted.train()
+    assert_equal_tensors(copy_adapter(restarted.model, task.spec), task.client.get_model(1).tensors)
+
+
+def test_checkpoint_of_another_task_gives_neither_its_training_nor_its_optimizer_state(create_task, tmp_path):
+    first = create_task(steps=4, last_round=1)
+    crashed, _ = create_trainer(first, tmp_path, save_strategy="steps", save_steps=2)
+    crashed.add_callback(training.CrashCallback())
+    with pytest.raises(training.CrashError):
+        crashed.train()
+    second, state_sizes = create_task(model_of=first, steps=4, last_round=1), []
+    resumed, recorder = create_trainer(second, tmp_path)
+    resumed.add_callback(StepActions({2: lambda: state_sizes.append(len(resumed.optimizer.state))}))
+    with second.run_responding_peers():
+        resumed.train(resume_from_checkpoint=True)
+    assert_equal_tensors(recorder.adapters[0], second.client.get_model(0).tensors)
+    assert state_sizes == [0]
