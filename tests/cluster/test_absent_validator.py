@@ -1,6 +1,6 @@
 """A recovery without the only validator that has the latest blocks."""
 
-from tests.cluster.harness import run_cli, wait_until
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 
 WIPED, LAGGING, ABSENT = (
@@ -42,3 +42,22 @@ def test_absent_validator_exits_and_rejoins_with_an_empty_directory(cluster):
         assert runbook.run("round show")["round"] == 2
     for name in cluster.list_names("validator"):
         wait_for_round(cluster, name, 2)
+
+
+def test_rounds_resume_and_the_shards_of_the_lost_round_stay(cluster):
+    recover_without_round_2(cluster)
+    nodes = cluster.list_names("storage")
+    shards = {name: list(cluster.get_data_directory(name).glob("shards/*/2-*.shard")) for name in nodes}
+    cluster.start(*nodes, *cluster.list_names("aggregator"))
+    (cluster.get_home() / "cache").mkdir(exist_ok=True)
+    cluster.delete_from_home("auditor-0", "cache")
+    for member in cluster.members:
+        cluster.delete_from_home(member, "signed")
+        parent = cluster.get_client(member).get_model()
+        update = cluster.create_update(member, 7, parent)
+        cluster.get_client(member).submit_update(update, parent=parent, timeout=TIMEOUT)
+    assert len(cluster.get_client().wait_for_model(2, timeout=TIMEOUT).manifest.inputs) == 4
+    assert any(shards.values())
+    for name in filter(shards.get, nodes):
+        wait_until(lambda name=name: "another chain may have certified" in cluster.read_log(name))
+    assert all(path.exists() for paths in shards.values() for path in paths)

@@ -19,3 +19,15 @@ def test_newcomer_completes_the_quorum_while_a_founder_is_down(create_cluster):
     cluster.start("east-validator", wait=False)
     execute_proposal(cluster, "--add", home / "public.json")
     cluster.run_round()
+
+
+def test_removal_that_would_halt_the_ledger_is_neither_proposed_nor_approved(create_cluster):
+    cluster = create_cluster(7, storage_nodes=1, storage={"data_shards": 1, "parity_shards": 1})
+    proposal = "governance", "propose", "--reason", "test", "--remove-role", "member-04", "validator"
+    number = cluster.run_cli(*proposal, home="member-00")["number"]
+    cluster.kill("member-05-validator", "member-06-validator")
+    for arguments in (proposal, ("governance", "approve", number)):
+        message = cluster.run_cli(*arguments, home="member-01", expected_status=2)["message"]
+        assert "it needs 5 of 6 validators" in message and "member-05, member-06 are down" in message
+    execute_proposal(cluster, *proposal[4:], "--remove-role", "member-06", "validator")
+    cluster.run_round()

@@ -24,6 +24,7 @@ from fedvault.governance.initial_models import upload_initial_model
 from fedvault.governance.key_history import list_withheld_tasks
 from fedvault.governance.own_keys import load_admin_key
 from fedvault.governance.task_drafts import NewTask
+from fedvault.governance.validator_quorum import check_validator_quorum
 from fedvault.ledger.approvals import Approvals, Tally, count_approvals
 from fedvault.ledger.auditor_access import list_key_losses
 from fedvault.ledger.config_rules import has_committee
@@ -205,6 +206,7 @@ async def submit_proposal(
             status = await _get_status(ledger, head, entry.ledger_index)
             if status.proposal.changes == proposal.changes and status.conflict is None:
                 return status
+    await check_validator_quorum(ledger, head, proposal.changes)
     key = load_admin_key(session.home, head.config)
     if new_task:
         config = result.for_task(new_task.name)
@@ -245,6 +247,8 @@ async def approve_proposal(session: Session, number: int) -> ProposalStatus:
         ):
             return status
         ledger.head.config.get_active_member(name)
+        if status.conflict is None:
+            await check_validator_quorum(ledger, ledger.shared.head, status.proposal.changes)
         key = load_admin_key(session.home, ledger.head.config)
         signature = key.sign(Tag.APPROVAL, session.genesis.consortium_id, status.proposal)
         record = formats.ApprovalRecord(status.proposal, name, signature)

@@ -4,7 +4,8 @@ A receipt is only a claim, so a copy of a certified shard stays until its holder
 
 A file of an ended round is deleted once the validators confirm that its blob was never certified, or once the
 holder answers a challenge of the whole shard. Until then, reads and repairs can use a former holder's copy. A
-shard of another consortium is never deleted.
+shard of another consortium is never deleted. Nor is an uncertified one whose upload the database does not
+record: another chain, whose blocks the validators have lost, may have certified it.
 """
 
 import asyncio
@@ -16,7 +17,7 @@ from enum import Enum, auto
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config
-from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.round_ids import DEFAULT_TASK, RoundId
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.repair import compute_next_generation
 from fedvault.remote.ledger_client import LedgerClient
@@ -72,6 +73,7 @@ class Collector:
         self._node, self._database = node, node.database
         self._database.reset_check_times()
         self._logged_holders: set[int] = set()
+        self._logged_rounds: set[RoundId] = set()
         self._purged_erasure_count, self._purge_retry_time = 0, 0.0
 
     async def _is_redundant(self, key: ShardKey, entry: BlobEntry) -> bool:
@@ -172,7 +174,14 @@ class Collector:
 
     async def _check_with_ledger(self, ledger: LedgerClient, key: ShardKey) -> None:
         entry, verdict = await self._fetch_verdict(ledger, key)
-        if verdict is Verdict.ABOVE_NEXT_GENERATION and self._database.count_sender_shards(key):
+        if verdict is Verdict.DELETE and not self._database.count_sender_shards(key):
+            if key.round_id not in self._logged_rounds:
+                self._logged_rounds.add(key.round_id)
+                logger.warning(
+                    "keeping files such as %s, which another chain may have certified", key.file_name
+                )
+            verdict = Verdict.KEEP
+        elif verdict is Verdict.ABOVE_NEXT_GENERATION and self._database.count_sender_shards(key):
             # The sender has a receipt, which later moves or reinstatements can make valid. Its limit applies.
             verdict = Verdict.KEEP
         elif verdict is Verdict.ABOVE_NEXT_GENERATION:

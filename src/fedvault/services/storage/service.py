@@ -52,12 +52,16 @@ def _get_endpoint(replica: LedgerReplica) -> Endpoint | None:
 async def _catch_up(node: NodeContext) -> None:
     """An old disk looks like an intact one, so every start catches up past a read barrier."""
     while True:
+        known = node.replica.header
         try:
             head = await node.ledger.read_barrier()
         except FedvaultError as error:
             logger.warning("cannot read the ledger yet: %s", error)
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
         else:
+            # The next block reveals a lower replica that is on another chain.
+            if known.height >= head.header.height and known != head.header:
+                raise sqlite3.DatabaseError(f"the validators' chain lacks its block at height {known.height}")
             await node.follower.wait_for_height(head.header.height, None)
             if node.replica.node_id is not None:
                 return
