@@ -1,16 +1,18 @@
 """Every reader of a model learns what its ancestry contains, and each member what became of its update."""
 
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
-from fedvault import Client, RefusedError
+from fedvault import Client, RefusedError, UnavailableError
 from fedvault.client.results import UNKNOWN
 from fedvault.monitor.observer import Observer
 from fedvault.monitor.pages import Pages
 from tests.cluster.governance_support import approve_proposal, execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli
 from tests.cluster.task_support import create_task
+from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.faulty_servers import start_faulty
 from tests.support.faulty_validators import repeat_earlier_proofs
 
@@ -167,3 +169,29 @@ def test_status_of_a_model_is_unknown_without_a_quorum(cluster, tmp_path):
     value = cluster.run_cli("model", "get", "--round", 1, "--output", tmp_path, home="member-00")
     assert value["rolled_back_index"] == value["disputes"] == value["revoked_inputs"] == "unknown"
     assert "are unknown" in (tmp_path / "README.md").read_text()
+
+
+def test_parent_is_not_returned_on_the_word_of_one_validator(cluster):
+    """The first validator is behind, so the call waits for model 1, whose proof needs no quorum."""
+    client = cluster.get_client("member-00")
+    client.submit_update(cluster.create_update("member-00", 1), 1, timeout=TIMEOUT)
+    ledger = client.session.ledger
+    stale_heads, wait_for_head = [client.run(ledger.read_barrier())], ledger.wait_for_head
+    cluster.run_round()
+    client.wait_for_model(1, TIMEOUT)
+    cluster.kill("member-02-validator", "member-03-validator")
+
+    async def return_stale_head(*arguments, **options):
+        return (
+            stale_heads.pop()
+            if stale_heads and not (arguments or options)
+            else await wait_for_head(*arguments, **options)
+        )
+
+    with (
+        mock.patch.object(ledger, "wait_for_head", return_stale_head),
+        defer_timeouts_to_stage("a quorum of 3 of 4"),
+        pytest.raises(UnavailableError),
+    ):
+        client.wait_for_parent(timeout=0.1)
+    assert not stale_heads

@@ -1,6 +1,7 @@
 """Requests that overlap a key rotation at a known point."""
 
 import asyncio
+from enum import Enum
 
 import pytest
 
@@ -14,6 +15,7 @@ from tests.support.faulty_servers import count_faults, run_faulty
 from tests.support.faulty_storage import delay_blocks
 
 ROTATE, DISABLE = ("keys", "rotate", "submit"), ("keys", "disable-submit")
+Metric = Enum("Metric", {"LOSS": "loss"}, type=str)
 
 
 @pytest.fixture(scope="module")
@@ -107,3 +109,23 @@ def test_client_with_an_outdated_head_reads_the_log_of_a_rotated_validator(clust
         cluster.start("member-05-validator")
         wait_until(lambda: len(cluster.get_client().list_records("member-06")) > index)
         assert client.list_records("member-05")[index].kind == "edit"
+
+
+@pytest.mark.parametrize(
+    ("member", "command", "is_committed"), [("member-00", ROTATE, False), ("member-01", DISABLE, True)]
+)
+def test_submit_key_changes_during_a_report_of_metrics(create_cluster, member, command, is_committed):
+    cluster = create_cluster()
+    client = cluster.get_client(member)
+    submit_record, attempts = client.session.ledger.submit_record, []
+
+    async def submit_with_key_change(*arguments):
+        """With `is_committed`, the first reply is lost."""
+        if not attempts:
+            attempts.append(is_committed and await submit_record(*arguments))
+            await asyncio.to_thread(cluster.run_cli, *command, home=member)
+        return await submit_record(*arguments)
+
+    client.session.ledger.submit_record = submit_with_key_change
+    assert [client.report_metrics(0, {Metric.LOSS: 1.5}, 8, timeout=TIMEOUT)] == client.list_metrics()
+    assert client.list_metrics()[0].metrics == {"loss": 1.5}

@@ -101,3 +101,10 @@ def test_link_of_another_user_does_not_redirect_root(key_link):
     with pytest.raises(PermissionError, match="uid=12345"):
         write_file(key_link, b"secret")
     assert key_link.read_bytes() == b"of root"
+
+
+def test_write_does_not_replace_a_fifo(tmp_path):
+    os.mkfifo(path := tmp_path / "output")
+    with pytest.raises(OSError, match="not a regular file"):
+        write_file(path, b"plaintext", is_private=True)
+    assert path.is_fifo() and list(tmp_path.iterdir()) == [path]

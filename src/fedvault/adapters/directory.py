@@ -15,7 +15,9 @@ def _has_weights(directory: Path) -> bool:
 
 
 def _find_only_candidate(path: Path) -> Path:
-    candidates = [child for child in list_entries(path) if child.is_dir() and _has_weights(child)]
+    # A hidden directory can be the temporary output of a process that was killed.
+    children = (child for child in list_entries(path) if not child.name.startswith("."))
+    candidates = [child for child in children if child.is_dir() and _has_weights(child)]
     if len(candidates) == 1:
         return candidates[0]
     if candidates:

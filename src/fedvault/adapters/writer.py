@@ -1,5 +1,6 @@
 """Output of a payload as a PEFT adapter directory."""
 
+import errno
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 from fedvault.adapters.base_model import replace_base_digest
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE
 from fedvault.adapters.reader import prefix_errors
-from fedvault.errors import InvalidInputError
+from fedvault.errors import DurabilityError, InvalidInputError, UnavailableError
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.spec import AdapterSpec
 from fedvault.runtime.files import open_temporary_directory, stage_directory, sync_directory, write_file
@@ -55,6 +56,19 @@ def _replace_adapter(directory: Path, files: dict[str, Buffer]) -> None:
     sync_directory(directory)
 
 
+def _create_adapter(directory: Path, files: dict[str, Buffer]) -> bool:
+    """Return False if another process has created `directory` meanwhile."""
+    try:
+        with stage_directory(directory) as temporary:
+            for name, data in files.items():
+                write_file(temporary / name, data)
+    except OSError as error:
+        if error.errno not in (errno.ENOTEMPTY, errno.EEXIST) or not directory.is_dir():
+            raise
+        return False
+    return True
+
+
 def save_adapter(
     directory: str | os.PathLike[str], payload: Buffer, spec: AdapterSpec, card: str | None = None
 ) -> None:
@@ -62,18 +76,17 @@ def save_adapter(
 
     The weights file is the payload, and has its fingerprint. In an existing directory, an earlier adapter
     and its `card` are replaced. Every other file is kept, including a README.md from another source.
-    Raises InvalidInputError if the path is not writable.
+    Raises InvalidInputError if the path is not writable, and UnavailableError if an fsync fails.
     """
     path = Path(directory)
     files: dict[str, Buffer] = {CONFIG_FILE: _encode_config(spec), WEIGHTS_FILE: payload}
     if card is not None:
         files[CARD_FILE] = b"%s\n%s\n" % (card.encode(), CARD_MARKER)
-    with prefix_errors(path):
-        if path.is_dir():
-            _replace_adapter(path, files)
-        elif os.path.lexists(path):
-            raise InvalidInputError("the path exists and is not a directory")
-        else:
-            with stage_directory(path) as temporary:
-                for name, data in files.items():
-                    write_file(temporary / name, data)
+    try:
+        with prefix_errors(path):
+            if os.path.lexists(path) and not path.is_dir():
+                raise InvalidInputError("the path exists and is not a directory")
+            if path.is_dir() or not _create_adapter(path, files):
+                _replace_adapter(path, files)
+    except DurabilityError as error:
+        raise UnavailableError(str(error)) from error

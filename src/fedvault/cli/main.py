@@ -8,6 +8,7 @@ import signal
 import sys
 import threading
 from collections.abc import Sequence
+from contextlib import suppress
 
 import click
 
@@ -94,9 +95,12 @@ def root() -> None:
 
 
 def _report_error(error: FedvaultError, arguments: Sequence[str]) -> int:
-    if "--json" in arguments:
-        print_json({"error": error.code, "message": str(error)})
-    else:
+    """An output on a full disk does not change the exit status."""
+    with suppress(OSError):
+        if "--json" in arguments:
+            print_json({"error": error.code, "message": str(error)})
+            return error.exit_status
+    with suppress(OSError):
         click.echo("Error: " + "\n".join(map(escape_text, str(error).split("\n"))), err=True)
     return error.exit_status
 
@@ -154,6 +158,12 @@ def main() -> None:
     raise_descriptor_limit()
     sys.unraisablehook = repeat_ignored_interrupt
     exit_status = run_command(sys.argv[1:])
+    for stream in filter(None, (sys.stdout, sys.stderr)) if exit_status else ():
+        try:
+            stream.flush()
+        except OSError:
+            # The interpreter's own flush would fail too, and replace the exit status.
+            os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
     # The interpreter's final collections would otherwise traverse every object of every imported module.
     gc.freeze()
     sys.exit(exit_status)

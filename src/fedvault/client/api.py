@@ -6,7 +6,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Coroutine, Mapping
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import CancelledError, Future
 from contextlib import closing, suppress
 from contextvars import ContextVar
 from pathlib import Path
@@ -35,7 +35,7 @@ from fedvault.client.session import Session
 from fedvault.client.stage_log import run_with_stage_log
 from fedvault.client.unchecked_submission import submit_unchecked_update
 from fedvault.client.updates import NewUpdate, Origin, list_version_1_fingerprints
-from fedvault.errors import InvalidInputError
+from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.config import Positive
 from fedvault.formats.encoding import Unsigned
 from fedvault.formats.round_ids import DEFAULT_TASK
@@ -45,7 +45,7 @@ from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.config_rules import check_name
 from fedvault.runtime.arguments import Adapter, RoundNumber, TorchModule, check_arguments
 from fedvault.runtime.dates import Date, convert_date
-from fedvault.runtime.loop import create_event_loop
+from fedvault.runtime.loop import FallbackExecutor, create_event_loop
 from fedvault.runtime.tasks import cancel_tasks
 from fedvault.shards.fingerprints import compute_fingerprint
 
@@ -78,7 +78,8 @@ class Client:
     """One home's access to the consortium. It keeps its connections, and several threads may share it.
 
     Every result is verified against the genesis. A method raises UnavailableError after `timeout` seconds;
-    None waits without limit. `on_progress` is called, on another thread, with a description of each stage.
+    None waits without limit. `on_progress` is called, on another thread, with a description of each stage,
+    and must not call the client.
     Rounds, updates and models are those of `task`: by default the one in FEDVAULT_TASK, or else `default`.
     A member that has been in several tasks signs nothing unless it names the task.
     """
@@ -94,10 +95,12 @@ class Client:
         task = task_selection.find_named_task(task)
         self.task = DEFAULT_TASK if task is None else task
         check_name(self.task, "task")
-        self.home = Home(Path(home).expanduser())
+        self.home = Home(Path(home).expanduser().absolute())
         self._on_progress = on_progress
         self._process_id = os.getpid()
-        self._loop, self._executor = create_event_loop(), ThreadPoolExecutor()
+        # No call is queued once `_is_closed` is set. A signal handler may close the client during a call.
+        self._is_closed, self._queue_lock, self._close_lock = False, threading.RLock(), threading.RLock()
+        self._loop, self._executor = create_event_loop(), FallbackExecutor()
         self._loop.set_default_executor(self._executor)
         self._thread = threading.Thread(target=self._run_loop, name="fedvault-client", daemon=True)
         self._thread.start()
@@ -106,7 +109,7 @@ class Client:
             return Session(self.home, task)
 
         try:
-            self.session = self._run(create_session(), None)
+            self.session = self._queue_operation(create_session(), None).result()
         except BaseException:
             self._stop_loop()
             raise
@@ -130,8 +133,8 @@ class Client:
             raise InvalidInputError(
                 f"the client belongs to process {self._process_id}; create another Client after a fork"
             )
-        if self._loop.is_closed():
-            raise InvalidInputError("the client is closed")
+        if threading.current_thread() is self._thread:
+            raise InvalidInputError("on_progress runs on the client's thread, and cannot call that client")
         if timeout is not None and not timeout >= 0:
             raise InvalidInputError(f"timeout={timeout} is not >= 0")
 
@@ -143,16 +146,27 @@ class Client:
         self._loop.close()
 
     def close(self) -> None:
-        """Close the connections, and finish all writes in the home. Calls on other threads are cancelled."""
+        """Close the connections, and finish all writes in the home.
+
+        Calls on other threads are cancelled, and raise UnavailableError.
+        """
 
         async def close_session() -> None:
             await self.session.close()
             await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
 
-        _open_clients.discard(self)
-        if os.getpid() == self._process_id and not self._loop.is_closed():
-            self._run(close_session(), None)
-            self._stop_loop()
+        if os.getpid() != self._process_id:
+            return
+        self._check_usable(None)
+        with self._close_lock:
+            with self._queue_lock:
+                was_closed, self._is_closed = self._is_closed, True
+            if not was_closed:
+                _open_clients.discard(self)
+                try:
+                    self._queue_operation(close_session(), None).result()
+                finally:
+                    self._stop_loop()
 
     def run(self, operation: Coroutine[Any, Any, T], timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> T:
         """Run a coroutine that uses `session` on the client's event loop."""
@@ -164,21 +178,30 @@ class Client:
 
         try:
             self._check_usable(timeout)
+            with self._queue_lock:
+                if self._is_closed:
+                    raise InvalidInputError("the client is closed")
+                future = self._queue_operation(run_in_task(), timeout)
         except InvalidInputError:
             operation.close()
             raise
-        return self._run(run_in_task(), timeout)
-
-    def _run(self, operation: Coroutine[Any, Any, T], timeout: float | None) -> T:
-        future = asyncio.run_coroutine_threadsafe(
-            run_with_stage_log(operation, timeout, self._on_progress), self._loop
-        )
         if caller_exit := _caller_exit.get():
             caller_exit.add_done_callback(lambda _: future.cancel())
         try:
             return future.result()
+        except CancelledError:
+            if not self._is_closed:
+                raise
+            raise UnavailableError(
+                "the client was closed during the call, which may still take effect"
+            ) from None
         finally:
             future.cancel()
+
+    def _queue_operation(self, operation: Coroutine[Any, Any, T], timeout: float | None) -> Future[T]:
+        return asyncio.run_coroutine_threadsafe(
+            run_with_stage_log(operation, timeout, self._on_progress), self._loop
+        )
 
     async def call_async(self, method: Callable[P, T], /, *arguments: P.args, **options: P.kwargs) -> T:
         """Call a `method` of this client on a thread. Unlike with `asyncio.to_thread`, cancelling ends it."""
@@ -219,7 +242,10 @@ class Client:
         check_text("reference", reference, MAX_REFERENCE_BYTES)
         session, genesis = self.session, self.session.genesis
         session.needs_buffers = False
+        start_time = time.monotonic()
         self.run(session.connect_holders(round_number), timeout)
+        if timeout is not None:
+            timeout = max(timeout - round(time.monotonic() - start_time, 1), 0)
         spec = session.definition.spec
         buffer, parents = session.buffers.allocate(session.definition.update_length), list[bytes]()
         try:
@@ -279,7 +305,9 @@ class Client:
             return self.run(model_reads.fetch_model(self.session, round_number), timeout)
         model = self.run(model_reads.fetch_latest_model(self.session), timeout)
         if self.session.needs_buffers:
-            self._loop.call_soon_threadsafe(self.session.prepare_next_submission)
+            with self._queue_lock:
+                if not self._is_closed:
+                    self._loop.call_soon_threadsafe(self.session.prepare_next_submission)
         return model
 
     @check_arguments

@@ -183,6 +183,17 @@ async def read_new_model(session: Session, round_number: int) -> CertifiedModel:
         return await _download_model(session, located, download if is_certified_model else None)
 
 
+def derive_own_content_keys(session: Session, statement: Statement) -> list[bytes]:
+    """Return the content key that each of the home's secrets gives for its update, the newest first."""
+    context = (
+        session.genesis.consortium_id,
+        statement.blob.header,
+        statement.key_generation,
+        statement.fingerprint,
+    )
+    return [derive_content_key(item, *context) for item in reversed(session.home.load_secrets("decryption"))]
+
+
 async def _read_update_payload(
     session: Session, statement: Statement, holders: Sequence[int], retries: bool
 ) -> memoryview:
@@ -190,17 +201,8 @@ async def _read_update_payload(
     read = partial(_read_payload, session, statement.blob, holders, statement.fingerprint, retries)
     is_own = statement.member == session.home.name
     if is_own:
-        context = (
-            session.genesis.consortium_id,
-            statement.blob.header,
-            statement.key_generation,
-            statement.fingerprint,
-        )
-        own_secrets = reversed(session.home.load_secrets("decryption"))
         with suppress(InvalidBlobError):
-            return await try_content_keys(
-                [derive_content_key(secret, *context) for secret in own_secrets], read
-            )
+            return await try_content_keys(derive_own_content_keys(session, statement), read)
     try:
         content_keys = await session.keyring.wait_for_content_keys(session.ledger, statement)
     except RefusedError as error:
@@ -240,6 +242,7 @@ async def fetch_update(
         await _check_not_erased(session.ledger, statement, located.proof.ledger_index)
     payload = await _read_update_payload(session, statement, located.holders, retries)
     fingerprint, ledger_index = statement.fingerprint.hex(), located.proof.ledger_index
+    spec, size = session.definition.spec, statement.blob.header.size
     return results.Update(
-        round_number, member, fingerprint, ledger_index, payload, session.definition.spec, statement.task
+        round_number, member, fingerprint, ledger_index, payload, spec, statement.task, size
     )

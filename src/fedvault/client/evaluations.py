@@ -10,7 +10,7 @@ from fedvault.client.results import MetricsReport
 from fedvault.client.session import Session
 from fedvault.client.signing_keys import check_member_home, load_submit_key
 from fedvault.client.task_selection import check_task_named
-from fedvault.errors import InvalidInputError
+from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.evaluations import Evaluation, EvaluationEntry, EvaluationRecord
 from fedvault.formats.records import Record
@@ -25,7 +25,7 @@ def _convert_metric(name: object, value: Any) -> tuple[str, float]:
     number = value.item() if getattr(value, "ndim", None) == 0 else value
     if isinstance(number, numbers.Real) and not isinstance(number, bool):
         with suppress(OverflowError):
-            return str(name), float(number)
+            return str.__str__(name), float(number)
     raise InvalidInputError(
         f"the metric {name!r:.80} has type {type(value).__name__}, expected a finite number"
     )
@@ -48,6 +48,28 @@ async def add_statuses(session: Session, head: Head, reports: list[MetricsReport
     return [replace(item, **get_status(item.round_number).get_status_fields()) for item in reports]
 
 
+async def _commit_evaluation(session: Session, head: Head, evaluation: Evaluation) -> MetricsReport:
+    ledger, number = session.ledger, evaluation.round_number
+
+    def is_equivalent(_: Record, committed: Record) -> bool:
+        return isinstance(committed, EvaluationRecord) and committed.evaluation == evaluation
+
+    while True:
+        key = load_submit_key(session, head)
+        signature = key.sign(Tag.EVALUATION, session.genesis.consortium_id, evaluation)
+        try:
+            proof = await ledger.submit_record(EvaluationRecord(evaluation, signature), is_equivalent)
+            return _create_report(evaluation, proof.ledger_index)
+        except RefusedError:
+            # The key may have been rotated or disabled since `head`, before or after the commit.
+            head = await ledger.read_barrier()
+            for report in await list_metrics(ledger, number, number, head):
+                if report == _create_report(evaluation, report.ledger_index):
+                    return report
+            if load_submit_key(session, head).public_key == key.public_key:
+                raise
+
+
 async def report_metrics(
     session: Session, round_number: int, metrics: Mapping[str, Any], example_count: int
 ) -> MetricsReport:
@@ -57,14 +79,8 @@ async def report_metrics(
     check_member_home(session)
     head = await ledger.read_barrier()
     await check_task_named(session, head)
-    key = load_submit_key(session, head)
-    record = EvaluationRecord(evaluation, key.sign(Tag.EVALUATION, session.genesis.consortium_id, evaluation))
-
-    def is_equivalent(_: Record, committed: Record) -> bool:
-        return isinstance(committed, EvaluationRecord) and committed.evaluation == evaluation
-
-    proof = await ledger.submit_record(record, is_equivalent)
-    return (await add_statuses(session, head, [_create_report(evaluation, proof.ledger_index)]))[0]
+    report = await _commit_evaluation(session, head, evaluation)
+    return (await add_statuses(session, head, [report]))[0]
 
 
 async def list_metrics(

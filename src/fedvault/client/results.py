@@ -8,8 +8,9 @@ from typing import TYPE_CHECKING, Any, Final, Literal, TypeAlias
 
 import msgspec
 
-from fedvault.errors import InvalidInputError
+from fedvault.errors import DurabilityError, InvalidInputError, UnavailableError
 from fedvault.formats import audits, statements
+from fedvault.formats.blobs import PayloadShape
 from fedvault.formats.plans import Plan
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.formats.spec import AdapterSpec
@@ -18,6 +19,7 @@ from fedvault.ledger.ancestry import Ancestry, RevokedInput
 from fedvault.runtime.arguments import check_arguments
 from fedvault.runtime.files import write_file
 from fedvault.runtime.text import join_names
+from fedvault.shards.fingerprints import compute_fingerprint
 
 if TYPE_CHECKING:
     from fedvault.adapters.payload import Array
@@ -34,6 +36,15 @@ OutcomeState: TypeAlias = Literal[
 
 def convert_time(time_ms: int | None) -> float | None:
     return None if time_ms is None else time_ms / 1000
+
+
+def _check_unchanged(payload: memoryview, fingerprint: str, size: int | PayloadShape | None) -> None:
+    """A result's `tensors` are writable views of its `payload`. `size` is that of the blob's header."""
+    if compute_fingerprint(payload, size).hex() != fingerprint:
+        raise InvalidInputError(
+            f"the tensors were changed in place, and no longer have the certified fingerprint {fingerprint}; "
+            "save before changing them, or change copies"
+        )
 
 
 class _Result:
@@ -358,6 +369,7 @@ class Model:
     ancestry: Ancestry = field(default_factory=Ancestry, repr=False)
     has_quorum: bool = True
     outcomes: list[UpdateOutcome] = field(default_factory=list)
+    blob_size: int | PayloadShape | None = field(default=None, repr=False)
 
     @property
     def rolled_back_index(self) -> int | Unknown | None:
@@ -387,6 +399,7 @@ class Model:
         from fedvault.adapters.writer import save_adapter
         from fedvault.client.model_card import format_model_card
 
+        _check_unchanged(self.payload, self.fingerprint, self.blob_size)
         save_adapter(directory, self.payload, self.spec, format_model_card(self))
 
     def to_json(self) -> dict[str, Any]:
@@ -425,6 +438,7 @@ class Update:
     payload: memoryview = field(repr=False)
     spec: AdapterSpec = field(repr=False)
     task: str = DEFAULT_TASK
+    blob_size: int | PayloadShape | None = field(default=None, repr=False)
 
     @cached_property
     def tensors(self) -> "dict[str, Array]":
@@ -441,10 +455,13 @@ class Update:
     @check_arguments
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the payload, a safetensors file that only its owner can read."""
+        _check_unchanged(self.payload, self.fingerprint, self.blob_size)
         try:
             write_file(Path(path), self.payload, mode=0o600, is_private=True)
         except OSError as error:
             raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
+        except DurabilityError as error:
+            raise UnavailableError(str(error)) from error
 
     def to_json(self) -> dict[str, Any]:
         return Certificate(

@@ -43,7 +43,7 @@ async def wait_for_parent(session: Session, min_round: int) -> Model:
             await wait_with_progress(ledger, "a proposal", ledger.wait_for_head(head.header.height + 1))
             # A pause is the usual time for revocations, which the model must report.
             model = None
-        elif model and _is_current_parent(head, model):
+        elif model and model.has_quorum and _is_current_parent(head, model):
             session.prepare_next_submission()
             return model
         else:

@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
-from fedvault.adapters.writer import save_adapter
+from fedvault.adapters.writer import CARD_FILE, save_adapter
 from fedvault.client.api import Client
 from fedvault.client.results import Model
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
@@ -104,6 +104,7 @@ class Participant:
             self._retry(lambda timeout: self._client.check_task_named(timeout=timeout))
         while True:
             model = self._retry(partial(self._client.wait_for_parent, min_round))
+            self._remove_update_of_other_parent(model)
             if model.is_final or not self._get_pending_path(model.next_round).is_dir():
                 break
             _logger.info("round %d: submitting the update of an earlier process", model.next_round)
@@ -142,7 +143,8 @@ class Participant:
             _logger.warning("not reporting the non-finite metrics %s of model %d", metrics, round_number)
             return
         try:
-            self._client.report_metrics(round_number, metrics, example_count, timeout=_REPORT_TIMEOUT_SECONDS)
+            timeout = min(_REPORT_TIMEOUT_SECONDS, self._timeout or math.inf)
+            self._client.report_metrics(round_number, metrics, example_count, timeout=timeout)
         except (RefusedError, UnavailableError) as error:
             # After a restart, the report of the earlier process stands.
             if error.code != "conflict":
@@ -171,7 +173,7 @@ class Participant:
         pending_path = self._get_pending_path(round_number)
         if not pending_path.is_dir():
             create_directory(self._pending_directory, 0o700)
-            save_adapter(pending_path, payload, self.spec)
+            save_adapter(pending_path, payload, self.spec, f"Trained from model {self._parent.fingerprint}.")
         self._submit_pending_update(self._parent)
         self.deadline.submission_seconds = time.monotonic() - start_time
         return self.join(round_number + 1)
@@ -225,6 +227,14 @@ class Participant:
 
     def _get_pending_path(self, round_number: int) -> Path:
         return self._pending_directory / f"round-{round_number}"
+
+    def _remove_update_of_other_parent(self, parent: Model) -> None:
+        """After the ledger is restored from a backup, a round's number can get another parent."""
+        path = self._get_pending_path(parent.next_round)
+        with suppress(FileNotFoundError):
+            if parent.fingerprint.encode() not in (path / CARD_FILE).read_bytes():
+                _logger.warning("round %d: discarding an update from another parent", parent.next_round)
+                shutil.rmtree(path)
 
     def _remove_pending_updates(self, next_round: float) -> None:
         """Also remove the temporary directories, `.round-N.*.tmp`, of processes that were killed."""

@@ -45,7 +45,8 @@ def _convert_argument(name: str, value: Any, annotation: Any) -> Any:
     for expected_class, option in options.items():
         if expected_class not in (int, float):
             if expected_class is Any or isinstance(value, expected_class):
-                return value
+                # `str(value)` is the name of an enum's member, not its value.
+                return str.__str__(value) if expected_class is str else value
         elif not isinstance(value, bool):
             # numpy's and torch's integers have __index__, which raises TypeError for their other values.
             with suppress(TypeError, OverflowError):
@@ -63,8 +64,8 @@ def _convert_argument(name: str, value: Any, annotation: Any) -> Any:
 def check_arguments(function: Callable[P, T]) -> Callable[P, T]:
     """Decorator: raise InvalidInputError for an argument that does not match its parameter's annotation.
 
-    `function` gets numbers as `int` or `float`, within their `msgspec.Meta` bounds. The items of a container
-    are not checked.
+    `function` gets numbers as `int` or `float`, within their `msgspec.Meta` bounds, and text as `str`. The
+    items of a container are not checked.
     """
     signature = inspect.signature(function)
 

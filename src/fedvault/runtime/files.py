@@ -163,10 +163,12 @@ def write_file(
 ) -> None:
     """Make `path` appear whole or not at all. Without `overwrite`, raise FileExistsError if it exists.
 
-    If `path` is a symbolic link, its target is replaced.
+    If `path` is a symbolic link, its target is replaced. Raise OSError for a device, FIFO or socket.
     """
     if overwrite and path.is_symlink():
         path = _resolve_link(path)
+    if overwrite and path.exists() and not (path.is_file() or path.is_dir()):
+        raise OSError(errno.EINVAL, "it exists, and is not a regular file", str(path))
     # Any other file is a log's entry. It has no secret, and listing a log would delay each submission.
     if overwrite or is_private:
         _remove_abandoned_temporaries(path.parent)

@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import os
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
 
@@ -17,6 +18,23 @@ T = TypeVar("T")
 DURABILITY_EXIT_STATUS = os.EX_IOERR
 
 logger = logging.getLogger(__name__)
+
+
+class FallbackExecutor(ThreadPoolExecutor):
+    """Runs a function on the calling thread after the main thread's end, which shuts every pool down."""
+
+    def submit(self, function: Callable[..., T], /, *arguments: Any, **options: Any) -> Future[T]:
+        try:
+            return super().submit(function, *arguments, **options)
+        except RuntimeError as error:
+            if not str(error).startswith("cannot schedule new futures"):
+                raise
+        future = Future[T]()
+        try:
+            future.set_result(function(*arguments, **options))
+        except Exception as error:
+            future.set_exception(error)
+        return future
 
 
 def stop_process(error: DurabilityError) -> NoReturn:

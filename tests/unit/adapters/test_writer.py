@@ -1,13 +1,15 @@
 import errno
+import os
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from fedvault.adapters import writer
 from fedvault.adapters.reader import create_spec
 from fedvault.adapters.writer import save_adapter
-from fedvault.errors import InvalidInputError
+from fedvault.errors import InvalidInputError, UnavailableError
 
 FAMILY = Path(__file__).parents[2] / "data" / "adapters" / "llama_f32"
 SPEC, PAYLOAD = create_spec(FAMILY / "trained")
@@ -69,3 +71,31 @@ def test_full_disk_changes_nothing(tmp_path, monkeypatch, has_earlier_adapter):
     with pytest.raises(InvalidInputError, match="No space left"):
         save_adapter(tmp_path / "model", PAYLOAD, SPEC)
     assert read_tree(tmp_path) == before
+
+
+def test_directory_that_another_process_creates_meanwhile_gets_the_adapter(tmp_path, monkeypatch):
+    directory, write_file = tmp_path / "model", writer.write_file
+
+    def write_after_other_process(path, data):
+        shutil.copytree(FAMILY / "r8", directory, dirs_exist_ok=True)
+        write_file(path, data)
+
+    monkeypatch.setattr(writer, "write_file", write_after_other_process)
+    save_adapter(directory, PAYLOAD, SPEC)
+    assert create_spec(directory) == (SPEC, PAYLOAD)
+
+
+def test_failed_fsync_raises_a_documented_error(tmp_path):
+    with (
+        mock.patch.object(os, "fsync", side_effect=OSError(errno.ENOSPC, "full")),
+        pytest.raises(UnavailableError),
+    ):
+        save_adapter(tmp_path / "model", PAYLOAD, SPEC)
+
+
+def test_temporary_directory_of_a_killed_save_is_no_adapter(tmp_path):
+    shutil.copytree(FAMILY / "reference", tmp_path / ".model.0123456789abcdef.fedvault.tmp.d")
+    with pytest.raises(InvalidInputError, match="there is no adapter_model"):
+        create_spec(tmp_path)
+    shutil.copytree(FAMILY / "trained", tmp_path / "local")
+    assert create_spec(tmp_path) == (SPEC, PAYLOAD)

@@ -10,6 +10,8 @@ import click
 import numpy as np
 import pytest
 
+from fedvault.adapters.reader import create_spec
+from fedvault.adapters.writer import save_adapter
 from fedvault.cli.main import root, run_command
 from fedvault.cli.output import format_table
 from fedvault.errors import IntegrityError
@@ -131,3 +133,13 @@ def test_demo_reference_clips_and_detects_a_small_error():
     check_model({"t": np.full(1, 2.5, np.float32)}, expected)
     with pytest.raises(IntegrityError, match="differs"):
         check_model({"t": np.full(1, 2.500001, np.float32)}, expected)
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]])
+def test_standard_output_on_a_full_disk_gives_the_status_of_a_temporary_error(tmp_path, options):
+    spec, payload = create_spec(SMALL_MODEL)
+    save_adapter(tmp_path, payload, spec)
+    with open("/dev/full", "w") as output:
+        command = [sys.executable, "-m", "fedvault", "fingerprint", tmp_path, *options]
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+    assert (result.returncode, result.stderr) == (4, "Error: [Errno 28] No space left on device\n")

@@ -84,5 +84,6 @@ def test_numbers_are_converted_and_other_values_are_kept():
     assert repr(collect_arguments(np.int64(3), np.float32(0.5))) == "(3, 0.5, '')"
     assert repr(collect_arguments(0, 2)) == "(0, 2.0, '')"
     assert collect_arguments(0, None, path=SMALL_MODEL) == (0, None, SMALL_MODEL)
+    assert type(collect_arguments(0, None, path=np.str_("a"))[2]) is str
     with pytest.raises(TypeError, match=r"collect_arguments.*'timeout'"):
         collect_arguments(0)
