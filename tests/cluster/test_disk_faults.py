@@ -107,7 +107,7 @@ def test_client_that_cannot_record_the_fingerprint_signs_nothing(current, monkey
     def fail_link(*arguments):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    with monkeypatch.context() as patch, pytest.raises(InvalidInputError, match="nothing was signed"):
+    with monkeypatch.context() as patch, pytest.raises(InvalidInputError, match="was not submitted"):
         patch.setattr(os, "link", fail_link)
         current.submit_updates([SENDER])
     current.scale_update(SENDER, -1)
@@ -145,6 +145,7 @@ Client(home).submit_update(dict(np.load(update_path)), int(round_number))
         ("StoreShard", "start", 1, False),
         ("StoreShard", "end", 1, False),
         ("StoreShard", "end", 6, False),
+        ("SubmitRecord", "start", 1, False),
         ("SubmitRecord", "end", 1, True),
     ],
 )
@@ -155,9 +156,11 @@ def test_killed_client_retries_without_evidence(current, tmp_path, request_name,
     result = subprocess.run([sys.executable, "-c", KILLED_CLIENT_PROGRAM, *arguments], timeout=TIMEOUT)
     assert result.returncode == -signal.SIGKILL
     assert len(current.auditor.get_round().updates) == is_saved
-    other_update = current.updates["member-01"]
-    with pytest.raises(RefusedError, match="already"):
-        current.cluster.get_client(SENDER).submit_update(other_update, current.number)
+    is_reserved = any(home.glob(f"signed/*/{current.number}"))
+    assert is_reserved == (request_name == "SubmitRecord")
+    if is_reserved:
+        with pytest.raises(RefusedError, match="already"):
+            current.cluster.get_client(SENDER).submit_update(current.updates["member-01"], current.number)
     check_retry(current)
     # One shard root for each update and the model: the retry encrypted the same bytes under the same key.
     paths = (current.cluster.directory / "data").rglob(f"{current.number}-*.shard")

@@ -10,6 +10,8 @@ from unittest import mock
 import pytest
 
 from fedvault import InvalidInputError, RefusedError
+from fedvault.adapters.reader import build_payload
+from fedvault.adapters.writer import save_adapter
 from fedvault.client.round_times import MODEL_TIME_PRECISION_SECONDS
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
@@ -38,7 +40,8 @@ def cluster(create_module_cluster, tmp_path_factory):
     """Rounds 1 to 3 have models. A rollback to model 2 ends round 4, and round 5 has a model."""
     cluster = create_module_cluster()
     directory = tmp_path_factory.mktemp("adapter") / "adapter"
-    cluster.get_client().get_model().save(directory)
+    spec = cluster.genesis.spec
+    save_adapter(directory, build_payload(cluster.create_update(SENDER, 1), spec), spec)
     cluster.run_cli("submit", directory, "--round", 1, "--reference", REFERENCE, home=SENDER)
     cluster.run_round([name for name in cluster.members if name != SENDER])
     cluster.read_times = []

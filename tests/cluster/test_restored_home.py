@@ -6,7 +6,7 @@ import pytest
 
 from fedvault import Client, RefusedError
 from tests.cluster.harness import TIMEOUT, copy_home, run_cli
-from tests.support.interrupted_submissions import submit_during_outage
+from tests.support.interrupted_submissions import submit_until_reserved
 
 MEMBER = "member-03"
 
@@ -15,7 +15,7 @@ MEMBER = "member-03"
 def test_second_update_from_a_restored_home_is_refused_without_evidence(cluster, tmp_path, event):
     backup = copy_home(cluster.get_home(MEMBER), tmp_path / "backup")
     first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
-    submit_during_outage(cluster, MEMBER, first)
+    submit_until_reserved(cluster, MEMBER, first)
     if event == "validator_restart":
         cluster.restart(*cluster.list_names("validator"))
     elif event == "key_rotation":
@@ -31,7 +31,7 @@ def test_second_update_from_a_restored_home_is_refused_without_evidence(cluster,
 def test_restored_home_submits_the_reserved_update_after_a_refusal(cluster, tmp_path):
     backup = copy_home(cluster.get_home(MEMBER), tmp_path / "backup")
     first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
-    submit_during_outage(cluster, MEMBER, first)
+    submit_until_reserved(cluster, MEMBER, first)
     with Client(backup) as restored:
         with pytest.raises(RefusedError, match="another copy"):
             restored.submit_update(second, 1, timeout=TIMEOUT)

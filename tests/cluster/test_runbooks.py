@@ -12,7 +12,7 @@ from fedvault.services.storage.shard_files import ShardKey
 from tests.cluster.governance_support import approve_proposal, read_head
 from tests.cluster.harness import TIMEOUT, copy_home, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
-from tests.support.interrupted_submissions import submit_during_outage
+from tests.support.interrupted_submissions import submit_until_reserved
 from tests.support.storage import (
     get_owner,
     locate_shards,
@@ -147,7 +147,8 @@ def test_round_that_cannot_close_is_ended(store):
     parent = store.get_client().get_model()
     number, lost_members = parent.next_round, store.members[:2]
     for member in lost_members:
-        submit_during_outage(store, member, store.create_update(member, number + 100), number)
+        submit_until_reserved(store, member, store.create_update(member, number + 100), number)
+        store.delete_from_home(member, "signed")
         with pytest.raises(RefusedError) as caught:
             store.get_client(member).submit_update(
                 store.create_update(member, number), number, timeout=TIMEOUT

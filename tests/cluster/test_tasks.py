@@ -9,7 +9,8 @@ from functools import partial
 import numpy as np
 import pytest
 
-from fedvault.adapters.reader import create_spec
+from fedvault.adapters.reader import build_payload, create_spec
+from fedvault.adapters.writer import save_adapter
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import KeyId
@@ -91,8 +92,10 @@ def test_task_runs_beside_a_script_of_release_0_1_until_it_is_finished(cluster, 
     }
     saved = run_cli("model", "get", "--output", tmp_path / "model", "--json", env=environment).json
     assert saved["fingerprint"] == model.fingerprint
+    update = build_payload(cluster.create_update("member-01", 2, model), model.spec)
+    save_adapter(tmp_path / "adapter", update, model.spec)
     certificate = run_cli(
-        "submit", tmp_path / "model", "--parent", tmp_path / "model", "--json", env=environment
+        "submit", tmp_path / "adapter", "--parent", tmp_path / "model", "--json", env=environment
     )
     assert certificate.json["round"] == 2
 

@@ -37,6 +37,15 @@ def _split_refusal_facts(reference, event):
             return [min(reference.get_index(kind, number) for kind in ("close", "model"))], []
         case "submit", "conflict" if event.arguments["skip_checks"]:
             return [reference.get_index("evidence", number, member)], []
+        case "submit", "replay" if (
+            reference.get_fingerprint(number, member) == event.arguments["fingerprint"]
+        ):
+            # A retry of a saved update is refused only after its revocation, or for a later round.
+            index = reference.get_revocation_index(member, event.arguments["fingerprint"])
+            return [index] if index < math.inf and reference.list_target_rounds(event) == [number] else [], []
+        case "submit", "erased":
+            rounds = reference.update_rounds.get((member, event.arguments["fingerprint"]), ())
+            return [min((reference.get_erasure_index(item, member) for item in rounds), default=math.inf)], []
         case "submit", "invalid_input":
             return [reference.first_rollback_index], []
         case _, "task_finished":

@@ -7,13 +7,14 @@ UNKNOWN = "unknown"
 
 
 def _is_used_update(reference, event):
-    """Return whether the update was revoked, or had become an input, in a round before that of the call."""
+    """Return whether the update was revoked, or had become an input in a round before that of the call."""
     member, fingerprint = event.arguments["member"], event.arguments["fingerprint"]
     is_revoked = reference.get_revocation_index(member, fingerprint) < math.inf
+    last_round = max(reference.list_target_rounds(event))
     return any(
-        is_revoked or reference.is_decided_input(number, member)
+        is_revoked or (number < last_round and reference.is_decided_input(number, member))
         for number in reference.update_rounds.get((member, fingerprint), ())
-        if number < max(reference.list_target_rounds(event))
+        if number <= last_round
     )
 
 

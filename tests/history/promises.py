@@ -15,8 +15,16 @@ from tests.history.reference import Reference
 MAX_TIMEOUT_OVERRUN_SECONDS = 30.0
 CONTENT_REASONS = {"non_finite", "out_of_range"}
 EXPECTED_REFUSALS = {
-    # `lineage` checks each `replay` and `invalid_input`.
-    "submit": {"conflict", "round_closed", "round_not_open", "task_finished", "replay", "invalid_input"},
+    # `lineage` checks each `replay` and `invalid_input`, and `freshness` each `erased`.
+    "submit": {
+        "conflict",
+        "round_closed",
+        "round_not_open",
+        "task_finished",
+        "replay",
+        "invalid_input",
+        "erased",
+    },
     "revoke": {"not_found"},
     "get_model": {"not_found"},
     "wait_for_model": {"not_found"},

@@ -4,17 +4,19 @@ import logging
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from dataclasses import replace
 from unittest import mock
 
 import pytest
 
-from fedvault import InvalidInputError, UnavailableError
+from fedvault import Client, InvalidInputError, UnavailableError
 from fedvault.integrations.participant import PENDING_DIRECTORY_NAME, Participant
 from fedvault.integrations.updates import RepeatedUpdateError
 from fedvault.remote.certification import UPLOAD_STAGE
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.support.deferred_timeouts import defer_timeouts
+from tests.support.interrupted_submissions import CrashError
 
 MEMBER = "member-00"
 
@@ -239,3 +241,28 @@ def test_joining_member_waits_for_its_first_round(create_cluster, caplog):
         future = executor.submit(participant.complete_round, 3, update)
         assert "clinic" in [item.member for item in cluster.run_round().manifest.inputs]
         assert future.result().round_number == 3
+
+
+def test_pending_update_from_another_parent_is_discarded(cluster, participant):
+    """The round had another parent before the ledger was restored from a backup."""
+    parent = participant.join()
+    earlier = Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)
+    with closing(earlier), mock.patch.object(Client, "submit_update", side_effect=CrashError):
+        with mock.patch.object(
+            Client, "wait_for_parent", return_value=replace(parent, fingerprint="00" * 32)
+        ):
+            earlier.join()
+        with pytest.raises(CrashError):
+            earlier.complete_round(parent.next_round, cluster.create_update(MEMBER, 99, parent))
+    with mock.patch.object(Client, "submit_update", side_effect=AssertionError):
+        assert participant.join().next_round == parent.next_round
+    assert not list((cluster.get_home(MEMBER) / PENDING_DIRECTORY_NAME).iterdir())
+
+
+def test_timeout_also_limits_a_report_of_metrics(cluster):
+    with (
+        closing(Participant(cluster.get_home(MEMBER), timeout=3)) as participant,
+        mock.patch.object(Client, "report_metrics") as report_metrics,
+    ):
+        participant.report_metrics(0, {"loss": 1.0}, 8)
+    assert report_metrics.call_args.kwargs == {"timeout": 3}

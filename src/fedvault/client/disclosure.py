@@ -3,21 +3,31 @@
 Two models with some inputs in common reveal the others by their difference.
 """
 
+import asyncio
 import math
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from fedvault.client.blob_reads import fetch_update, read_model
+from msgspec.structs import replace
+
+from fedvault.client.blob_reads import READ_RETRY_SECONDS, CertifiedModel, fetch_update, read_model
 from fedvault.client.ledger_reads import get_round_state, iterate_child_rounds
+from fedvault.client.results import Update
 from fedvault.client.session import Session
 from fedvault.client.updates import NewUpdate
-from fedvault.errors import FedvaultError, RefusedError
+from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import FingerprintQuery, ModelRoundsQuery, RunQuery
 from fedvault.formats.round_ids import RoundId, split_round_id
 from fedvault.formats.state import FingerprintEntry
+from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.authorization import RETRAINING_ADVICE, check_replay
+from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
+from fedvault.remote.stored_shards import find_stored_shards
+from fedvault.runtime.tasks import set_stage
+from fedvault.shards.errors import InvalidBlobError
 
 if TYPE_CHECKING:
     from fedvault.aggregation.kernels import Elements
@@ -37,9 +47,15 @@ async def _has_certificate(ledger: LedgerClient, head: Head, query: FingerprintQ
     return await ledger.validators.ask_any(ask_validator, HEDGE_SECONDS) != [None]
 
 
-async def check_earlier_use(session: Session, head: Head, update: NewUpdate) -> None:
-    """Raise RefusedError if the member has submitted `update` before, and may not repeat it at `head`."""
-    ledger, round_id = session.ledger, head.state.round.round_id
+async def _has_model(ledger: LedgerClient, head: Head, round_number: int) -> bool:
+    """Version 1 has no decisions, and discloses its inputs only by a certified model."""
+    successor = (await get_round_state(ledger, head, round_number + 1)).parent
+    return successor is not None and successor.round_number == round_number
+
+
+async def check_earlier_use(session: Session, head: Head, update: NewUpdate) -> bool:
+    """Return whether the member has submitted `update` before; raise RefusedError if it may not repeat it."""
+    ledger, round_id, is_repeated = session.ledger, head.state.round.round_id, False
     for fingerprint in update.fingerprints:
         query = FingerprintQuery(session.home.name, fingerprint)
         if fingerprint == update.fingerprint:
@@ -49,11 +65,16 @@ async def check_earlier_use(session: Session, head: Head, update: NewUpdate) -> 
             # The ledger cannot connect a version 1 fingerprint with the update (journal/412).
             is_known = await ledger.run_query(query, FingerprintEntry | None, head) is not None
         if is_known:
-            latest = await ledger.read_barrier()
+            is_repeated, latest = True, await ledger.read_barrier()
             earlier = await ledger.run_query(query, FingerprintEntry | None, latest)
             # If the round has ended meanwhile, the upload fails with the better reason.
             if earlier and earlier.round_id != round_id == latest.state.round.round_id:
+                if fingerprint != update.fingerprint:
+                    first_task = ledger.for_task(earlier.task)
+                    is_disclosed = await _has_model(first_task, first_task.head, earlier.round_number)
+                    earlier = replace(earlier, is_disclosed=is_disclosed)
                 check_replay(earlier, latest.state, query.member, fingerprint)
+    return is_repeated
 
 
 def _compute_distance(first: "Elements", second: "Elements") -> float:
@@ -69,31 +90,98 @@ def _get_update_elements(session: Session, payload: memoryview) -> "Elements":
     return PayloadLayout(session.definition.spec).get_elements(payload)
 
 
-async def _iterate_disclosed_rounds(session: Session, head: Head, parent_round: int) -> AsyncIterator[int]:
-    """Yield the ended rounds in which an update of the member from that parent reached a model."""
+async def _iterate_disclosed_rounds(
+    session: Session, head: Head, parent_round: int
+) -> AsyncIterator[tuple[int, bytes]]:
+    """Yield the round and the fingerprint of the member's updates from that parent that reached a model."""
     ledger = session.ledger
     async for state in iterate_child_rounds(ledger, head, parent_round):
         if state.end_index is not None and (entry := state.find_update(session.home.name)):
             query = FingerprintQuery(entry.member, entry.fingerprint)
             use: FingerprintEntry = await ledger.run_query(query, FingerprintEntry, head)
-            # Version 1 has no decisions, and discloses only a certified model.
-            successor = (await get_round_state(ledger, head, state.number + 1)).parent
-            if use.is_disclosed or (successor and successor.round_number == state.number):
-                yield state.number
+            if use.is_disclosed or await _has_model(ledger, head, state.number):
+                yield state.number, entry.fingerprint
 
 
-async def _check_distances(session: Session, head: Head, parent_round: int, elements: "Elements") -> None:
-    """Compare `elements` with the member's disclosed updates from that model of the session's task."""
-    async for number in _iterate_disclosed_rounds(session, head, parent_round):
+async def _is_lost(session: Session, round_number: int) -> bool:
+    """Return whether the ledger and the holders state that the member's update lacks too many shards."""
+    head, entry = await locate_blob(session.ledger, round_number, session.home.name)
+    nodes = [head.config.nodes[node_id] for node_id in entry.holders]
+    stored = await find_stored_shards(session.pool, nodes, entry.blob, lambda _: False)
+    lost_count = sum(
+        index not in stored[node.node_id] if node.node_id in stored else node.state == "lost"
+        for index, node in enumerate(nodes)
+    )
+    return lost_count > entry.blob.header.code.parity_shards
+
+
+async def _fetch_earlier_update(session: Session, round_number: int) -> Update | None:
+    """Return None if the update is malformed or lost for good. Wait for holders that are down."""
+    while True:
         try:
-            update = await fetch_update(session, number, session.home.name, retries=False)
-            parent = await read_model(session, parent_round)
-        except FedvaultError:
-            # The update may be erased or malformed, or its loss may have been the reason for the rollback.
-            continue
-        earlier = _get_update_elements(session, update.payload)
-        step_length = _compute_distance(session.model_layout.get_elements(parent.payload), earlier)
-        if _compute_distance(earlier, elements) <= NEAR_COPY_FRACTION * step_length < math.inf:
+            return await fetch_update(session, round_number, session.home.name, retries=False)
+        except InvalidBlobError:
+            return None
+        except RefusedError as error:
+            round_id = session.ledger.get_round_id(round_number)
+            message = f"cannot compare the update with that of round {round_id}, which had the same parent"
+            raise RefusedError(f"{message}: {error}", error.code) from error
+        except (IntegrityError, UnavailableError) as error:
+            if await _is_lost(session, round_number):
+                return None
+            set_stage(f"waiting to compare the update with an earlier one: {error}", "unavailable")
+            await asyncio.sleep(READ_RETRY_SECONDS)
+
+
+def record_sketch(session: Session, update: NewUpdate) -> None:
+    """Keep what `check_near_copies` needs of `update` if a proposal erases it."""
+    if session.genesis.allows_erasure:
+        from fedvault.adapters.payload import PayloadLayout
+        from fedvault.client.sketches import compute_sketch
+
+        if PayloadLayout(session.definition.spec).matches(update.payload):
+            sketch = compute_sketch(_get_update_elements(session, update.payload))
+            TrainingLog(session.home).record_sketch(update.fingerprint, sketch)
+
+
+async def _measure_distances(
+    session: Session,
+    round_number: int,
+    fingerprint: bytes,
+    elements: "Elements",
+    read_parent: Callable[[], Awaitable[CertifiedModel]],
+) -> tuple[float, float] | None:
+    """Return the distances of the member's update of that round from `elements` and from its parent."""
+    from fedvault.client.sketches import SKETCH_BYTES, compute_sketch, estimate_distance
+
+    sketch = b""
+    try:
+        if (update := await _fetch_earlier_update(session, round_number)) is None:
+            return None
+    except RefusedError as error:
+        sketch = TrainingLog(session.home).read_sketch(fingerprint) or b""
+        if error.code != "erased" or len(sketch) != SKETCH_BYTES:
+            raise
+    parent = session.model_layout.get_elements((await read_parent()).payload)
+    if sketch:
+        first, second = (estimate_distance(sketch, compute_sketch(item)) for item in (elements, parent))
+        return first, second
+    assert update
+    earlier = _get_update_elements(session, update.payload)
+    return _compute_distance(earlier, elements), _compute_distance(parent, earlier)
+
+
+async def _check_distances(
+    session: Session,
+    head: Head,
+    parent_round: int,
+    elements: "Elements",
+    read_parent: Callable[[], Awaitable[CertifiedModel]],
+) -> None:
+    """Compare `elements` with the member's disclosed updates from that model of the session's task."""
+    async for number, fingerprint in _iterate_disclosed_rounds(session, head, parent_round):
+        distances = await _measure_distances(session, number, fingerprint, elements, read_parent)
+        if distances and distances[0] <= NEAR_COPY_FRACTION * distances[1] < math.inf:
             raise RefusedError(
                 f"the update nearly equals that of round {session.ledger.get_round_id(number)}, which became "
                 f"an input of a model; {RETRAINING_ADVICE}",
@@ -109,6 +197,8 @@ async def check_near_copies(session: Session, head: Head, payload: memoryview) -
     """
     ledger, parent = session.ledger, head.state.round.parent
     assert parent is not None
+    # The member may no longer read the models of the other task.
+    read_parent = partial(read_model, session, parent.round_number)
     restored = {(item.task, item.restored_round) for item in head.state.all_rollbacks}
     round_ids = [ledger.get_round_id(parent.round_number)]
     if restored and parent.round_number == 0:
@@ -116,10 +206,10 @@ async def check_near_copies(session: Session, head: Head, payload: memoryview) -
     for task, number in sorted(restored.intersection(map(split_round_id, round_ids))):
         elements = _get_update_elements(session, payload)
         if task == ledger.task:
-            await _check_distances(session, head, number, elements)
+            await _check_distances(session, head, number, elements, read_parent)
             continue
         other = Session(session.home, task)
         try:
-            await _check_distances(other, await other.ledger.read_barrier(), number, elements)
+            await _check_distances(other, await other.ledger.read_barrier(), number, elements, read_parent)
         finally:
             await other.close()

@@ -5,17 +5,21 @@ An adapter does not name its parent, and nothing here infers it: only the caller
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from fedvault.client.session import Session
 from fedvault.client.tasks import describe_task_selection
-from fedvault.client.updates import NewUpdate
-from fedvault.errors import RefusedError
+from fedvault.client.updates import NewUpdate, list_version_1_fingerprints
+from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.requests import FingerprintQuery, ModelRoundsQuery, RoundQuery
 from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
 from fedvault.formats.state import FingerprintEntry, RoundState, State
+from fedvault.home.signing_log import Reservation
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.shards.fingerprints import compute_fingerprint
 
 
 async def _list_model_rounds(
@@ -37,13 +41,16 @@ def _describe_abandoned_model(state: State, round_ids: Iterable[RoundId]) -> str
 async def find_round_of_parent(session: Session, head: Head, update: NewUpdate) -> int:
     """Return the round of an update that names its parent. Only a read barrier's `head` may refuse it."""
     ledger, current, parents = session.ledger, head.state.round, update.origin.parents
-    if update.origin.names_parent_of(current):
+    is_current = update.origin.names_parent_of(current)
+    if is_current and (current.phase == "open" or current.find_update(session.home.name)):
         return current.number
     for fingerprint in update.fingerprints:
         query = FingerprintQuery(session.home.name, fingerprint)
         earlier: FingerprintEntry | None = await ledger.run_query(query, FingerprintEntry | None, head)
         if earlier and earlier.task == ledger.task and earlier.parent in parents:
             return earlier.round_number
+    if is_current:
+        return current.number
     check_unfinished(current)
     round_ids = await _list_model_rounds(ledger, head, parents)
     own_round_ids = [item for item in round_ids if split_round_id(item)[0] == ledger.task]
@@ -56,6 +63,33 @@ async def find_round_of_parent(session: Session, head: Head, update: NewUpdate) 
         cause = f"no round starts from model {parents[0].hex()}"
     advice = f"train on the latest model, for round {current.number}{describe_task_selection(head)}"
     raise RefusedError(f"{cause}; {advice}", "round_closed")
+
+
+def check_reserved_parent(head: Head, reservation: Reservation) -> None:
+    """After the ledger is restored from a backup, a round's number can get another parent."""
+    parent, stored = head.state.round.parent, reservation.stored
+    if parent and stored and stored.statement.parent != parent.fingerprint:
+        raise RefusedError(
+            f"update {reservation.fingerprint.hex()} was trained from {stored.statement.parent.hex()}, "
+            f"but round {stored.statement.round_id} now starts from {parent.fingerprint.hex()}",
+            "replay",
+        )
+
+
+def check_trained(session: Session, head: Head, update: NewUpdate) -> None:
+    """Raise InvalidInputError if `update` has exactly the values of the open round's parent."""
+    from fedvault.adapters.payload import PayloadLayout
+    from fedvault.adapters.reader import build_payload
+
+    parent, spec, fingerprints = head.state.round.parent, session.definition.spec, update.fingerprints
+    if spec.dtype != "float32":
+        model = build_payload(PayloadLayout(spec).get_tensors(update.payload), replace(spec, dtype="float32"))
+        fingerprints = (compute_fingerprint(model), *list_version_1_fingerprints(session.genesis, model))
+    if parent and parent.fingerprint in fingerprints:
+        raise InvalidInputError(
+            f"the adapter equals its parent, model {parent.round_number}, so it is untrained. PEFT saves an "
+            "adapter with another name than 'default' in a subdirectory; pass that one"
+        )
 
 
 async def check_named_parents(session: Session, head: Head, update: NewUpdate) -> None:

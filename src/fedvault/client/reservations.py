@@ -8,6 +8,7 @@ from fedvault.formats import requests
 from fedvault.formats.statements import SignedStatement
 from fedvault.formats.thresholds import compute_quorum
 from fedvault.remote.ledger_client import LedgerClient
+from fedvault.runtime.tasks import run_with_timeout
 
 RESERVATION_ATTEMPT_SECONDS = 15.0
 
@@ -29,8 +30,14 @@ async def _request_reservations(ledger: LedgerClient, signed: SignedStatement) -
     return counts[True] == required_counts[True]
 
 
-async def reserve_at_validators(ledger: LedgerClient, signed: SignedStatement) -> bool:
-    """Return whether a certification request for the upload authorization `signed` may be signed."""
+async def reserve_at_validators(ledger: LedgerClient, signed: SignedStatement, *, is_dry_run: bool) -> bool:
+    """Return whether a certification request for the upload authorization `signed` may be signed.
+
+    A dry run permits nothing: it only shows that a quorum answers.
+    """
+    if is_dry_run:
+        await run_with_timeout(ledger.read_barrier(), None)
+        return True
     while True:
         with suppress(TimeoutError):
             async with asyncio.timeout(RESERVATION_ATTEMPT_SECONDS):

@@ -1,21 +1,24 @@
 """Encoding, signing, uploading and certifying an update. The caller decides whether it may be signed."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
 from fedvault.aggregation.partitions import plan_partitions
-from fedvault.client.results import Certificate
+from fedvault.client.blob_reads import derive_own_content_keys
 from fedvault.client.session import Session
 from fedvault.client.signing_keys import load_decryption_secret, load_submit_key
 from fedvault.client.updates import NewUpdate
 from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
+from fedvault.formats.blocks import RecordProof
 from fedvault.formats.config import StorageNode
 from fedvault.formats.encoding import encode
 from fedvault.formats.round_ids import RoundId
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.formats.statements import SignedStatement, Statement, sign_statement
 from fedvault.ledger.heads import Head
+from fedvault.network.pool import ConnectionPool
 from fedvault.remote.certification import certify_blob, check_authorization
 from fedvault.remote.shard_writer import Upload
 from fedvault.remote.transfers import compute_transfer_timeout
@@ -36,6 +39,42 @@ class EncodedUpdate:
     reference: str
 
 
+def _encode_shards(
+    session: Session, update: NewUpdate, header: BlobHeader, content_key: bytes
+) -> tuple[Blob, bytes, list[memoryview]]:
+    """Return the blob, its hash table and its shards."""
+    consortium_id, geometry = session.genesis.consortium_id, Geometry(header)
+    size = geometry.shard_bytes
+    buffer = session.buffers.allocate(geometry.shard_count * size)
+    shards = [buffer[index * size : (index + 1) * size] for index in range(geometry.shard_count)]
+    cipher = BlobCipher(consortium_id, header, content_key)
+    table = encode_payload(cipher, update.payload, update.slice_hashes, shards)
+    return Blob(header, compute_shard_root(consortium_id, header, table)), table, shards
+
+
+def encode_again(session: Session, update: NewUpdate, statement: Statement) -> EncodedUpdate | None:
+    """Return the shards of `statement`, or None if it is of version 1 or the home lacks its secret."""
+    if statement.fingerprint == update.fingerprint:
+        for content_key in derive_own_content_keys(session, statement):
+            blob, table, shards = _encode_shards(session, update, statement.blob.header, content_key)
+            if blob == statement.blob:
+                return EncodedUpdate(statement, table, shards, update.origin.reference)
+    return None
+
+
+async def send_shard(
+    pool: ConnectionPool,
+    encoded: EncodedUpdate,
+    authorization: SignedStatement,
+    node: StorageNode,
+    index: int,
+    on_sent: Callable[[], None] | None = None,
+) -> Receipt:
+    request, shard = requests.StoreShard(authorization, index, encoded.table), encoded.shards[index]
+    timeout = compute_transfer_timeout(len(shard))
+    return await pool.call(node.endpoint, request, Receipt, body=shard, on_sent=on_sent, timeout=timeout)
+
+
 def encode_update(session: Session, head: Head, update: NewUpdate, round_id: RoundId) -> EncodedUpdate:
     """Encrypt and encode `update` with the parent and the settings of the current round at `head`."""
     consortium_id, round_config, parent = (
@@ -45,16 +84,12 @@ def encode_update(session: Session, head: Head, update: NewUpdate, round_id: Rou
     )
     assert parent is not None
     header = BlobHeader(round_id, session.home.name, update.shape, round_config.storage.code)
-    geometry, group_key = Geometry(header), round_config.get_group_key("updates")
+    group_key = round_config.get_group_key("updates")
     secret = load_decryption_secret(session, head)
     content_key = derive_content_key(secret, consortium_id, header, group_key.generation, update.fingerprint)
-    size = geometry.shard_bytes
-    buffer = session.buffers.allocate(geometry.shard_count * size)
-    shards = [buffer[index * size : (index + 1) * size] for index in range(geometry.shard_count)]
-    cipher = BlobCipher(consortium_id, header, content_key)
-    table = encode_payload(cipher, update.payload, update.slice_hashes, shards)
+    blob, table, shards = _encode_shards(session, update, header, content_key)
     statement = Statement(
-        Blob(header, compute_shard_root(consortium_id, header, table)),
+        blob,
         update.fingerprint,
         parent.fingerprint,
         session.definition.spec_digest,
@@ -68,7 +103,7 @@ class SignedUpdate:
     """An update with its upload authorization, under the submit key of `head`."""
 
     def __init__(self, session: Session, head: Head, encoded: EncodedUpdate) -> None:
-        self._session, self._encoded, self._key = session, encoded, load_submit_key(session, head)
+        self._session, self.encoded, self._key = session, encoded, load_submit_key(session, head)
         consortium_id, blob = session.genesis.consortium_id, encoded.statement.blob
         self.authorization = sign_statement(self._key, consortium_id, encoded.statement)
         # A bound method would form a reference cycle, which keeps the shards until a garbage collection.
@@ -84,19 +119,18 @@ class SignedUpdate:
 
     @property
     def is_stored(self) -> bool:
-        return len(self.upload.receipts) == len(self._encoded.shards)
+        return len(self.upload.receipts) == len(self.encoded.shards)
 
     def sign_request(self, holders: tuple[int, ...]) -> SignedStatement:
-        consortium_id, encoded = self._session.genesis.consortium_id, self._encoded
+        consortium_id, encoded = self._session.genesis.consortium_id, self.encoded
         return sign_statement(self._key, consortium_id, encoded.statement, holders, encoded.reference)
 
     def _create_record(self, receipts: tuple[Receipt, ...]) -> UpdateRecord:
         return UpdateRecord(self.sign_request(list_holders(receipts)), receipts)
 
-    async def certify(self) -> Certificate:
-        """Complete the upload, and commit its record."""
-        proof = await certify_blob(self._session.ledger, self.upload, self._create_record)
-        return Certificate.from_statement(self._encoded.statement, proof.ledger_index)
+    async def certify(self) -> RecordProof:
+        """Complete the upload, and commit its record. The proof may be that of an earlier, equal update."""
+        return await certify_blob(self._session.ledger, self.upload, self._create_record)
 
 
 class _ShardSender:
@@ -127,12 +161,5 @@ class _ShardSender:
                 self._pool.notify(endpoint, announcement)
 
     async def send_shard(self, node: StorageNode, index: int) -> Receipt:
-        shard = self._encoded.shards[index]
-        return await self._pool.call(
-            node.endpoint,
-            requests.StoreShard(self._signed, index, self._encoded.table),
-            Receipt,
-            body=shard,
-            on_sent=partial(self._announce_shard, node.node_id, index),
-            timeout=compute_transfer_timeout(len(shard)),
-        )
+        on_sent = partial(self._announce_shard, node.node_id, index)
+        return await send_shard(self._pool, self._encoded, self._signed, node, index, on_sent)

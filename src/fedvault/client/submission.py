@@ -5,11 +5,18 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
-from fedvault.client.disclosure import check_earlier_use, check_near_copies
+from fedvault.client.disclosure import check_earlier_use, check_near_copies, record_sketch
+from fedvault.client.interrupted_updates import fetch_interrupted_update
 from fedvault.client.ledger_reads import get_round_state
-from fedvault.client.parents import check_named_parents, find_round_of_parent
+from fedvault.client.parents import (
+    check_named_parents,
+    check_reserved_parent,
+    check_trained,
+    find_round_of_parent,
+)
 from fedvault.client.reservations import reserve_at_validators
 from fedvault.client.results import Certificate
+from fedvault.client.saved_updates import confirm_saved
 from fedvault.client.session import Session
 from fedvault.client.signed_updates import SignedUpdate, encode_update
 from fedvault.client.signing_keys import check_member_home, load_decryption_secret, load_submit_key
@@ -22,16 +29,27 @@ from fedvault.client.submission_steps import (
 )
 from fedvault.client.task_selection import check_task_named
 from fedvault.client.updates import NewUpdate, Origin
-from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats.blobs import list_holders
+from fedvault.formats.blocks import RecordProof
 from fedvault.formats.state import UpdateEntry
-from fedvault.home.signing_log import read_reserved_fingerprint, release_round, reserve_round
+from fedvault.home.signing_log import (
+    Reservation,
+    StoredUpdate,
+    read_reservation,
+    release_round,
+    reserve_round,
+)
+from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.heads import Head
 from fedvault.remote.certification import UPLOAD_STAGE
 from fedvault.remote.key_sharing import KeySharer
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.tasks import set_stage, start_tasks
+from fedvault.shards.errors import InvalidBlobError
 
 UPLOAD_RETRY_SECONDS = 0.5
+RESERVATION_STAGE = "waiting for a quorum of validators to reserve the round"
 
 
 def _find_key_error(session: Session, head: Head) -> FedvaultError | None:
@@ -55,15 +73,18 @@ class Submission:
         )
         self.signed: SignedUpdate | None = None
         self._is_record_sent = False
+        # Whether the ledger has certified the update before, and whether the home has begun an upload.
+        self._is_repeated_update = self._is_repeated_upload = False
 
     async def run(self) -> Certificate:
+        if read_reservation(self.session.home, self.round_id):
+            # One validator's head may lack the certificate of an earlier call, and its revocation.
+            await self._confirm_head()
         while True:
             state = replace(self.state, key_error=_find_key_error(self.session, self.head))
             match decide_next_step(self.head, state):
-                case UpdateEntry(member, fingerprint, ledger_index):
-                    return Certificate(
-                        state.round_number, member, fingerprint.hex(), ledger_index, self.ledger.task
-                    )
+                case UpdateEntry(ledger_index=ledger_index):
+                    return await self._confirm_saved(await self.ledger.get_record(ledger_index), self.head)
                 case FedvaultError() as error:
                     raise error
                 case Wait(stage):
@@ -71,13 +92,21 @@ class Submission:
                 case Step.CONFIRM:
                     await self._confirm_head()
                 case Step.SIGN:
+                    if other := self.find_other_reservation():
+                        await self._complete_other_update(other)
+                        continue
                     await self._share_parent_key()
+                    await asyncio.to_thread(record_sketch, self.session, self.update)
                     self.signed = await self.sign_update()
                     context = get_signing_context(self.head, state.member)
                     self.state = replace(state, signing_context=context, failure=None)
                 case Step.CERTIFY:
-                    if certificate := await self._certify_update():
-                        return certificate
+                    if proof := await self._certify_update():
+                        return await self._confirm_saved(proof, None)
+
+    async def _confirm_saved(self, proof: RecordProof, head: Head | None) -> Certificate:
+        encoded = self.signed.encoded if self.signed else None
+        return await confirm_saved(self.session, self.update, proof, encoded, head)
 
     async def _wait_for_block(self, stage: str) -> None:
         set_stage(stage, "unavailable")
@@ -107,44 +136,91 @@ class Submission:
                 self.head
             )
 
+    def find_other_reservation(self) -> Reservation | None:
+        """A home that has reserved the round for an update can submit only that one."""
+        reservation = read_reservation(self.session.home, self.round_id)
+        return reservation if reservation and reservation.fingerprint != self.update.fingerprint else None
+
+    async def _complete_other_update(self, other: Reservation) -> None:
+        """Submit the reserved update, whose files may be gone, so that the round does not wait for it.
+
+        Raise RefusedError, or return with a newer head if its holders are unavailable.
+        """
+        subject = f"this home has already signed update {other.fingerprint.hex()} for round {self.round_id}"
+        advice = "submit that adapter again, or wait for the next round"
+        if other.stored:
+            try:
+                update = await fetch_interrupted_update(self.session, other.stored)
+                await Submission(self.session, self.head, update, self.state.round_number).run()
+                advice = "that update is now saved, so wait for the next round"
+            except (RefusedError, InvalidBlobError) as error:
+                advice = f"that update cannot be submitted either: {error}"
+            except (UnavailableError, IntegrityError) as error:
+                await self._confirm_head()
+                set_stage(f"retrying: {subject}, and cannot complete it: {error}", "unavailable")
+                await asyncio.sleep(UPLOAD_RETRY_SECONDS)
+                return
+            # The validators may have reserved the round for another copy's update, which can be this one.
+            if self.find_other_reservation() is None:
+                return await self._confirm_head()
+        raise RefusedError(f"{subject}; {advice}", "conflict")
+
     async def sign_update(self) -> SignedUpdate:
-        """Run every check, record the fingerprint durably in the home, and only then sign."""
+        """Run every check, and sign the upload authorization, which binds the member to nothing."""
         session, head, update = self.session, self.head, self.update
-        await check_earlier_use(session, head, update)
-        # A home that has signed an update for the round can submit only that one.
-        if read_reserved_fingerprint(session.home, self.round_id) is None:
+        self._is_repeated_update = await check_earlier_use(session, head, update)
+        if reservation := read_reservation(session.home, self.round_id):
+            # The other checks have preceded the reservation.
+            check_reserved_parent(head, reservation)
+        else:
+            check_trained(session, head, update)
             await check_named_parents(session, head, update)
             await check_near_copies(session, head, update.payload)
-        reservation = asyncio.get_running_loop().run_in_executor(
-            None, reserve_round, session.home, self.round_id, update.fingerprint
-        )
-        encoded = encode_update(session, head, update, self.round_id)
-        if (reserved := await reservation) != update.fingerprint.hex():
-            raise RefusedError(
-                f"this home has already signed update {reserved} for round {self.round_id}; "
-                "submit that adapter again, or wait for the next round",
-                "conflict",
-            )
-        return SignedUpdate(session, head, encoded)
+        log = TrainingLog(session.home, self.ledger.task)
+        self._is_repeated_upload = log.record_upload(self.state.round_number)
+        return SignedUpdate(session, head, encode_update(session, head, update, self.round_id))
 
-    async def reserve_round(self, signed: SignedUpdate) -> bool:
-        return await reserve_at_validators(self.ledger, signed.authorization)
-
-    async def _store_update(self, signed: SignedUpdate) -> None:
-        """Upload the shards while the validators reserve the round."""
-        async with start_tasks(self.reserve_round(signed)) as (reservation,):
-            set_stage(UPLOAD_STAGE)
-            await signed.upload.complete(self.ledger.head.config)
-            set_stage("waiting for a quorum of validators to reserve the round", "no_quorum")
-            if not await reservation:
-                release_round(self.session.home, self.round_id, self.update.fingerprint)
+    async def reserve_round(self, signed: SignedUpdate, *, is_dry_run: bool) -> None:
+        """Reserve the round in the home, and then at the validators. Raise RefusedError for a conflict."""
+        home, fingerprint = self.session.home, self.update.fingerprint
+        if not is_dry_run:
+            holders = list_holders(item for _, item in sorted(signed.upload.receipts.items()))
+            stored = StoredUpdate(signed.encoded.statement, holders, signed.encoded.reference)
+            reserved = await asyncio.to_thread(reserve_round, home, self.round_id, fingerprint, stored)
+            if reserved.fingerprint != fingerprint:
                 raise RefusedError(
-                    f"another copy of the submit key of {self.state.member!r} has begun to submit another "
-                    f"update to round {self.round_id}; submit that adapter, or wait for the next round",
+                    f"this home is already submitting update {reserved.fingerprint.hex()} to round "
+                    f"{self.round_id}; submit that adapter, or wait for the next round",
                     "conflict",
                 )
+        if not await reserve_at_validators(self.ledger, signed.authorization, is_dry_run=is_dry_run):
+            release_round(home, self.round_id, fingerprint)
+            raise RefusedError(
+                f"another copy of the submit key of {self.state.member!r} has begun to submit another "
+                f"update to round {self.round_id}; submit that adapter, or wait for the next round",
+                "conflict",
+            )
 
-    async def _certify_update(self) -> Certificate | None:
+    async def _store_update(self, signed: SignedUpdate) -> None:
+        """Reserve the round only after the upload, so that an outage binds the member to nothing."""
+        async with start_tasks(self.reserve_round(signed, is_dry_run=True)) as (dry_run,):
+            if self._is_repeated_upload:
+                # Uploads that cannot be certified would use up the member's quota on the nodes.
+                set_stage(RESERVATION_STAGE, "no_quorum")
+                await dry_run
+                set_stage(UPLOAD_STAGE)
+                await signed.upload.resume(self.ledger.head.config)
+            set_stage(UPLOAD_STAGE)
+            await signed.upload.complete(self.ledger.head.config)
+            set_stage(RESERVATION_STAGE, "no_quorum")
+            await dry_run
+        if self._is_repeated_update:
+            # The earlier certificate may have been revoked during the upload.
+            await check_earlier_use(self.session, self.head, self.update)
+            set_stage(RESERVATION_STAGE, "no_quorum")
+        await self.reserve_round(signed, is_dry_run=False)
+
+    async def _certify_update(self) -> RecordProof | None:
         """Return None after a failure, which `state` then has."""
         signed = self.signed
         assert signed is not None
@@ -157,7 +233,9 @@ class Submission:
             return await signed.certify()
         except (RefusedError, InvalidInputError, UnavailableError) as error:
             # Once every shard is stored, an error is the validators' answer.
-            is_final = signed.is_stored or error.code == "no_capacity"
+            is_full = error.code == "no_capacity" and self._is_repeated_upload
+            is_final = signed.is_stored or is_full or error.code == "conflict"
+            self._is_repeated_upload = True
             self.state = replace(self.state, is_confirmed=False, failure=error, is_failure_final=is_final)
             return None
 

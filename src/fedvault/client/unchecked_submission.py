@@ -21,14 +21,17 @@ from fedvault.ledger.heads import Head
 class _UncheckedSubmission(Submission):
     """A submission that signs whatever the home or its copies have signed before."""
 
+    def find_other_reservation(self) -> None:
+        return None
+
     async def sign_update(self) -> SignedUpdate:
         # The record keeps a later checked submission from conflicting with this one.
         reserve_round(self.session.home, self.round_id, self.update.fingerprint)
         encoded = encode_update(self.session, self.head, self.update, self.round_id)
         return SignedUpdate(self.session, self.head, encoded)
 
-    async def reserve_round(self, signed: SignedUpdate) -> bool:
-        return True
+    async def reserve_round(self, signed: SignedUpdate, *, is_dry_run: bool) -> None:
+        return None
 
 
 async def _send_conflicting_update(submission: Submission, entry: UpdateEntry) -> None:
@@ -76,6 +79,6 @@ async def submit_unchecked_update(session: Session, update: NewUpdate) -> Certif
     try:
         return await submission.run()
     except RefusedError:
-        if submission.state.entry:
-            await _send_conflicting_update(submission, submission.state.entry)
+        if (entry := submission.state.entry) and entry.fingerprint not in update.fingerprints:
+            await _send_conflicting_update(submission, entry)
         raise

@@ -9,7 +9,7 @@ from typing import Annotated, Literal, TypeAlias
 from msgspec import Meta
 
 from fedvault.formats.audits import AuditsQuery
-from fedvault.formats.blobs import Blob
+from fedvault.formats.blobs import MAX_SHARD_COUNT, Blob
 from fedvault.formats.blocks import Anchor, MerklePath, RecordProof
 from fedvault.formats.config import KeyId, Seconds
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
@@ -430,6 +430,18 @@ class StoreShard(Struct, frozen=True, tag="store_shard"):
     authorization: SignedStatement
     shard_index: Unsigned
     table: bytes
+
+
+class ListShards(Struct, frozen=True, tag="list_shards"):
+    """A request for the shards of `blob` that a storage node has durably, certified or not.
+
+    From the organization that sends the update, or from an aggregator for a model. Reply: ShardIndexes.
+    """
+
+    blob: Blob
+
+
+ShardIndexes: TypeAlias = Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_SHARD_COUNT)]
 
 
 class ReadShard(Struct, frozen=True, tag="read_shard"):

@@ -1,46 +1,106 @@
-"""The fingerprint that a home has signed for each round, so that a user's mistake never becomes evidence."""
+"""The update that a home has reserved each round for, so that a user's mistake never becomes evidence.
 
+A file has the fingerprint in hex. Its next lines are the `StoredUpdate`, and the hash of both, also in hex.
+"""
+
+import logging
+import os
+import re
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
+
+from blake3 import blake3
 
 from fedvault.errors import DurabilityError, InvalidInputError
+from fedvault.formats.encoding import Struct, Unsigned, decode, encode
 from fedvault.formats.round_ids import RoundId, format_round_id
+from fedvault.formats.statements import Statement
 from fedvault.home.directory import Home
 from fedvault.runtime.files import create_directory, write_file
+
+logger = logging.getLogger(__name__)
+
+
+class StoredUpdate(Struct, frozen=True):
+    """What another process needs to read an uploaded update from its `holders`, and to submit it again."""
+
+    statement: Statement
+    holders: tuple[Unsigned, ...]
+    reference: str
+
+
+class Reservation(NamedTuple):
+    """`stored` is None after `skip_checks`, and in a file of release 0.2."""
+
+    fingerprint: bytes
+    stored: StoredUpdate | None = None
 
 
 def _get_path(home: Home, round_id: RoundId) -> Path:
     return home.directory / "signed" / home.genesis.consortium_id.hex()[:16] / format_round_id(round_id)
 
 
-def read_reserved_fingerprint(home: Home, round_id: RoundId) -> str | None:
-    with suppress(FileNotFoundError, NotADirectoryError):
-        return _get_path(home, round_id).read_text().strip()
+def _encode_reservation(reservation: Reservation) -> bytes:
+    lines = [reservation.fingerprint]
+    if reservation.stored:
+        lines.append(encode(reservation.stored))
+        lines.append(blake3(b"".join(lines)).digest())
+    return "\n".join(line.hex() for line in lines).encode()
+
+
+def _decode_reservation(data: bytes) -> Reservation | None:
+    """Return None if `data` is damaged."""
+    if re.fullmatch(rb"[0-9a-f]{64}(\n[0-9a-f]+\n[0-9a-f]{64})?", data):
+        with suppress(ValueError, InvalidInputError):
+            fingerprint, *lines = map(bytes.fromhex, data.decode().split())
+            reservation = Reservation(fingerprint, decode(lines[0], StoredUpdate) if lines else None)
+            return reservation if _encode_reservation(reservation) == data else None
     return None
 
 
-def reserve_round(home: Home, round_id: RoundId, fingerprint: bytes) -> str:
-    """Durably record `fingerprint` unless the round has one, and return the round's fingerprint in hex.
+def read_reservation(home: Home, round_id: RoundId) -> Reservation | None:
+    """A damaged file counts as absent, as in a restored home: the validators have the reservation too."""
+    path = _get_path(home, round_id)
+    try:
+        return _decode_reservation(path.read_bytes().strip())
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except OSError as error:
+        raise InvalidInputError(f"cannot read {path}: {error}") from error
+
+
+def read_reserved_fingerprint(home: Home, round_id: RoundId) -> str | None:
+    reservation = read_reservation(home, round_id)
+    return reservation.fingerprint.hex() if reservation else None
+
+
+def reserve_round(
+    home: Home, round_id: RoundId, fingerprint: bytes, stored: StoredUpdate | None = None
+) -> Reservation:
+    """Durably record `fingerprint` unless the round has one, and return the round's reservation.
 
     Processes that share the home agree on the result.
     """
-    path = _get_path(home, round_id)
-    try:
-        create_directory(path.parent)
-        write_file(path, fingerprint.hex().encode(), overwrite=False)
-    except FileExistsError:
-        pass
-    except (OSError, DurabilityError) as error:
-        raise InvalidInputError(
-            f"cannot record the fingerprint in {path}, so nothing was signed: {error}"
-        ) from error
-    reserved = read_reserved_fingerprint(home, round_id)
-    # Another process may have released the round meanwhile.
-    return reserve_round(home, round_id, fingerprint) if reserved is None else reserved
+    path, data = _get_path(home, round_id), _encode_reservation(Reservation(fingerprint, stored))
+    # Another process may release the round meanwhile.
+    while (reservation := read_reservation(home, round_id)) is None:
+        try:
+            create_directory(path.parent)
+            with suppress(FileExistsError):
+                write_file(path, data, overwrite=False)
+            if read_reservation(home, round_id) is None and os.path.lexists(path):
+                logger.warning("replacing the damaged file %s", path)
+                write_file(path, data)
+        except (OSError, DurabilityError) as error:
+            raise InvalidInputError(
+                f"cannot record the fingerprint in {path}, so the update was not submitted: {error}"
+            ) from error
+    return reservation
 
 
 def release_round(home: Home, round_id: RoundId, fingerprint: bytes) -> None:
     """Delete the record of a `fingerprint` that the validators refuse, so that another can follow."""
-    with suppress(OSError):
+    with suppress(OSError, InvalidInputError):
         if read_reserved_fingerprint(home, round_id) == fingerprint.hex():
             _get_path(home, round_id).unlink()

@@ -9,11 +9,18 @@ from pathlib import Path
 from fedvault.errors import DurabilityError, InvalidInputError, UnnamedTaskError
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.home.directory import Home
-from fedvault.runtime.files import create_directory, create_empty_file, sync_descriptor, sync_directory
+from fedvault.runtime.files import (
+    create_directory,
+    create_empty_file,
+    sync_descriptor,
+    sync_directory,
+    write_file,
+)
 
 # Release 0.2 also wrote this file at each read of a model.
 _READ_MARKER_NAME = "last-model"
 _SAVED_ROUND_NAME = "last-saved-round"
+_UPLOAD_ROUND_NAME = "last-upload-round"
 
 
 def _open_or_create(path: str, flags: int) -> int:
@@ -23,7 +30,7 @@ def _open_or_create(path: str, flags: int) -> int:
 class TrainingLog:
     """Small files in a home about one task. A missing or damaged one reads as unknown.
 
-    Only `record_attempt` reports a failed write, because a home that cannot be written signs no update.
+    Only `record_attempt` and `record_sketch` report a failed write: such a home signs no update.
     """
 
     def __init__(self, home: Home, task: str = DEFAULT_TASK) -> None:
@@ -60,6 +67,26 @@ class TrainingLog:
         """Return whether the home has read a model of a task other than `default`."""
         directory = self._default_directory
         return any(directory.parent.glob(f"{directory.name}-*/{_READ_MARKER_NAME}"))
+
+    def record_upload(self, round_number: int) -> bool:
+        """Return whether the home has begun an upload for that round before."""
+        is_repeated = self._read_round(_UPLOAD_ROUND_NAME) == round_number
+        self._write_round(_UPLOAD_ROUND_NAME, round_number)
+        return is_repeated
+
+    def record_sketch(self, fingerprint: bytes, sketch: bytes) -> None:
+        path = self._default_directory / f"sketch-{fingerprint.hex()}"
+        try:
+            create_directory(path.parent)
+            with suppress(FileExistsError):
+                write_file(path, sketch, mode=0o600, overwrite=False)
+        except (OSError, DurabilityError) as error:
+            raise InvalidInputError(f"cannot write {path}, so nothing was signed: {error}") from error
+
+    def read_sketch(self, fingerprint: bytes) -> bytes | None:
+        with suppress(OSError):
+            return (self._default_directory / f"sketch-{fingerprint.hex()}").read_bytes()
+        return None
 
     def record_saved_round(self, round_number: int) -> None:
         self._write_round(_SAVED_ROUND_NAME, max(round_number, self.read_saved_round() or 0))

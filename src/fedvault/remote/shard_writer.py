@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
-from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim
+from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim, list_holders
 from fedvault.formats.config import Config, StorageNode, StorageParameters
 from fedvault.formats.round_ids import RoundId
 from fedvault.ledger.authorization import check_receipt
@@ -16,6 +16,7 @@ from fedvault.ledger.placement import count_by_owner, rank_nodes, select_nodes
 from fedvault.ledger.repairers import list_former_readers
 from fedvault.network.sockets import parse_address
 from fedvault.remote.holder_probes import probe_holder
+from fedvault.remote.stored_shards import find_stored_shards
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import start_background_task, wait_for_first
 from fedvault.shards.errors import describe_blob
@@ -75,6 +76,8 @@ class Upload:
     receipts: dict[int, Receipt] = field(default_factory=dict)
     # The owners of discarded receipts. Their nodes rank last, since each could invalidate its receipt too.
     _avoided_members: set[str] = field(default_factory=set)
+    # After `resume`: by node id, the shard indexes that each node that answered has.
+    _stored_indexes: dict[int, set[int]] | None = None
 
     def _check_receipt(self, config: Config, shard_index: int, receipt: Receipt) -> None:
         check_receipt(self.consortium_id, config, ReceiptClaim(self.blob, shard_index, 0), receipt)
@@ -90,6 +93,35 @@ class Upload:
                 self._avoided_members.add(config.node_owners[receipt.node_id].name)
         return len(self.receipts) < previous_count
 
+    async def resume(self, config: Config) -> None:
+        """Prepare a repeated upload: offer each node the shard that it has, and drop receipts of lost ones.
+
+        A node takes only a few uncertified shards of a member. So nothing more may be sent, and this raises
+        UnavailableError, while the nodes that answer cannot hold the whole blob.
+        """
+        header = self.blob.header
+
+        def count_slots(node_ids: Iterable[int]) -> int:
+            holders = list_holders(self.receipts.values())
+            missing_count = header.code.shard_count - len(holders)
+            return len(holders) + len(select_nodes(config, self.storage, holders, node_ids, missing_count))
+
+        self.discard_invalid_receipts(config)
+        stored = self._stored_indexes = await find_stored_shards(
+            self.transfers.pool,
+            (node for node in config.nodes.values() if node.state == "active"),
+            self.blob,
+            lambda node_ids: count_slots(node_ids) == header.code.shard_count,
+        )
+        for shard_index, receipt in list(self.receipts.items()):
+            if shard_index not in stored.get(receipt.node_id, {shard_index}):
+                del self.receipts[shard_index]
+        if (slot_count := count_slots(stored)) < header.code.shard_count:
+            raise UnavailableError(
+                f"the storage nodes that answer can take {slot_count} of the {header.code.shard_count} "
+                f"shards of {describe_blob(header)}"
+            )
+
     async def _store_shard(self, config: Config, source: Source) -> None:
         node = config.nodes[_get_node_id(source)]
         receipt = Receipt(node.node_id, (await self.send(node, source.part)).signature)
@@ -103,11 +135,13 @@ class Upload:
         """
         health, now = self.transfers.health, asyncio.get_running_loop().time()
         candidates = set(default_ranking[: CANDIDATES_PER_SHARD * config.storage.code.shard_count])
+        stored = self._stored_indexes or {}
 
         def get_rank(node_id: int) -> tuple[bool, ...]:
             endpoint = config.nodes[node_id].endpoint
             return (
                 config.node_owners[node_id].name in self._avoided_members,
+                node_id not in stored,
                 health.is_suspect(endpoint, now),
                 node_id not in candidates,
                 node_id in candidates and health.is_slow(endpoint, now),
@@ -127,16 +161,27 @@ class Upload:
         self, config: Config, node_ids: list[int], default_holders: list[int], shard_index: int
     ) -> int:
         """Return the node of `node_ids` that gets the next shard."""
-        if self.uses_own_link:
+        if self.uses_own_link and self._stored_indexes is None:
             # The nearest nodes give the aggregators something to read early. A distant node that started
             # last would finish alone on an idle link (journal/38).
             select = min if shard_index < NEAREST_FIRST_COUNT else max
             return select(
                 node_ids, key=lambda item: self.transfers.pool.get_round_trip(config.nodes[item].endpoint)
             )
-        # Several aggregators ask at once, and a node would pull one shard for each index that they name.
+        # Several processes may send at once, and a node would store one shard for each index that they name.
         indexes = {node_id: index for index, node_id in enumerate(default_holders)}
-        return min(node_ids, key=lambda item: (indexes.get(item) != shard_index, item in indexes))
+
+        def get_rank(node_id: int) -> tuple[int, ...]:
+            stored = (self._stored_indexes or {}).get(node_id, set())
+            later_count = sum(index > shard_index and index not in self.receipts for index in stored)
+            return (
+                shard_index not in stored,
+                later_count,
+                indexes.get(node_id) != shard_index,
+                node_id in indexes,
+            )
+
+        return min(node_ids, key=get_rank)
 
     def _list_sources(
         self, config: Config, ranking: list[int], default_holders: list[int], job: Job

@@ -1,12 +1,14 @@
 """Getting an attested model stored and certified."""
 
+import asyncio
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
 from fedvault.coordination.coordinator import Coordinator
-from fedvault.errors import UnavailableError
-from fedvault.formats.blobs import Blob, Receipt, list_holders
+from fedvault.errors import FedvaultError, UnavailableError
+from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, list_holders
 from fedvault.formats.config import StorageNode
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import ExpectModel, ModelTable, PullModelShard
@@ -17,6 +19,7 @@ from fedvault.ledger.model_holders import CANDIDATES_PER_SHARD, rank_model_nodes
 from fedvault.remote.certification import certify_blob
 from fedvault.remote.holder_probes import watch_holders
 from fedvault.remote.shard_writer import Upload
+from fedvault.remote.stored_shards import confirm_shards
 from fedvault.remote.transfers import Transfers, compute_transfer_timeout
 from fedvault.runtime.tasks import ConditionWaiters
 from fedvault.services.aggregator.context import AggregatorContext
@@ -25,6 +28,31 @@ from fedvault.transfers.model_routes import ModelRoutes
 from fedvault.transfers.scheduler import UPLOAD
 
 APPROVAL_TIMEOUT_SECONDS = 5.0
+CONFIRMATION_RETRY_SECONDS = 1.0
+
+
+async def _request_pull(
+    context: AggregatorContext, table: ModelTable, blob: Blob, node: StorageNode, shard_index: int
+) -> Receipt:
+    permit = context.sign(Tag.SHARD_PERMIT, (blob.header.round_id, shard_index, node.endpoint.public_key))
+    request = PullModelShard(table, shard_index, MemberSignature(context.home.name, permit))
+    timeout = compute_transfer_timeout(Geometry(blob.header).shard_bytes)
+    return await context.pool.call(node.endpoint, request, Receipt, timeout=timeout)
+
+
+async def confirm_model(context: AggregatorContext, table: ModelTable) -> None:
+    """Let the holders of a certified model pull the shards that they have lost since their receipts."""
+    ledger, manifest = context.ledger, table.attested.manifest
+    assert manifest.model
+    blob = manifest.model.blob
+    while True:
+        with suppress(FedvaultError):
+            holders = (await ledger.find_record(manifest.round_number, MODEL_MEMBER)).holders
+            request_pull = partial(_request_pull, context, table, blob)
+            count = await confirm_shards(context.pool, ledger.head.config, blob, holders, request_pull)
+            if count >= blob.header.code.data_shards:
+                return
+        await asyncio.sleep(CONFIRMATION_RETRY_SECONDS)
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,14 +81,7 @@ class ModelPublisher:
 
     def _create_upload(self, table: ModelTable, blob: Blob, transfers: Transfers) -> Upload:
         context, storage = self.context, self.coordinator.view.round_config.storage
-        genesis, timeout = context.home.genesis, compute_transfer_timeout(Geometry(blob.header).shard_bytes)
-
-        async def request_pull(node: StorageNode, shard_index: int) -> Receipt:
-            permit = context.sign(
-                Tag.SHARD_PERMIT, (blob.header.round_id, shard_index, node.endpoint.public_key)
-            )
-            request = PullModelShard(table, shard_index, MemberSignature(context.home.name, permit))
-            return await context.pool.call(node.endpoint, request, Receipt, timeout=timeout)
+        genesis = context.home.genesis
 
         async def check_attestations() -> None:
             """Every node refuses the table once an attester has replaced its key. A retry has a new one."""
@@ -74,7 +95,7 @@ class ModelPublisher:
             blob,
             storage,
             transfers,
-            request_pull,
+            partial(_request_pull, context, table, blob),
             uses_own_link=False,
             check_refusal=check_attestations,
         )

@@ -9,18 +9,21 @@ from fedvault.coordination.coordinator import Coordinator
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.aggregator_requests import ReadRetainedStripe, RoundReport
 from fedvault.formats.config import Identity
-from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadModelSlice
+from fedvault.formats.model_requests import GetModelTable, ModelTable, ReadModelShard, ReadModelSlice
 from fedvault.formats.records import get_record_subject
 from fedvault.formats.requests import AnnounceUpdate
 from fedvault.ledger.heads import Head
-from fedvault.runtime.tasks import ConditionWaiters, open_task_group
+from fedvault.runtime.tasks import ConditionWaiters, open_task_group, wait_at_most
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.distribution import ModelServer
+from fedvault.services.aggregator.publication import confirm_model
 from fedvault.services.aggregator.retained_stripes import StripeServer
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.slice_store import LostSliceError
 
 RETRY_SECONDS = 1.0
+# How long the holders of a finished task's last model have to confirm their shards.
+LAST_CONFIRMATION_SECONDS = 600.0
 
 RoundRequest: TypeAlias = (
     AnnounceUpdate | GetModelTable | ReadModelSlice | ReadModelShard | ReadRetainedStripe | RoundReport
@@ -123,8 +126,20 @@ class TaskService:
                         submitted.add(subject)
             await asyncio.sleep(RETRY_SECONDS)
 
+    async def _confirm_model(self, table: ModelTable | None) -> None:
+        """`table` is that of an ended round, whose slices this machine keeps until the next one ends."""
+        parent = self.context.ledger.head.state.round.parent
+        if table and parent and parent.round_number == table.attested.manifest.round_number:
+            await confirm_model(self.context, table)
+
     async def run(self) -> None:
         """Return once the task has finished."""
         async with open_task_group() as tasks:
+            confirmation = None
             while runner := await self.run_round():
                 tasks.create_task(self._submit_evidence(runner.coordinator))
+                if confirmation:
+                    confirmation.cancel()
+                confirmation = tasks.create_task(self._confirm_model(runner.coordinator.model_table))
+            if confirmation:
+                await wait_at_most(confirmation, LAST_CONFIRMATION_SECONDS)

@@ -12,7 +12,7 @@ from fedvault.formats import storage_requests as storage
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import decode
 from fedvault.formats.model_requests import ExpectModel, PullModelShard, ReadModelSlice
-from fedvault.formats.requests import GetStatus, ReadShard, Status, StoreShard
+from fedvault.formats.requests import GetStatus, ListShards, ReadShard, Status, StoreShard
 from fedvault.network.server import Call, Server
 from fedvault.runtime.tasks import wait_at_most
 from fedvault.services.storage.adoption import DATA_LOSS_PROPERTY
@@ -147,6 +147,8 @@ class StorageServer:
             return await self._uploads.store(call.body)
         peer = await self._identify_peer(call.peer_key, request)
         match request:
+            case ListShards(blob):
+                return self._uploads.list_shards(peer, blob)
             case ReadShard():
                 return await self._reads.read_shard(peer, request)
             case storage.ReadForRebuild():

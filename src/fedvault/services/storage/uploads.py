@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
-from fedvault.formats.blobs import Receipt, ReceiptClaim
+from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import PullModelShard
@@ -23,7 +23,7 @@ from fedvault.services.storage.move_admission import MoveAdmission
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.quota import Purpose
 from fedvault.services.storage.shard_files import ShardImage, ShardKey, compute_file_size
-from fedvault.shards.errors import ShardHashError
+from fedvault.shards.errors import ShardHashError, describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedTable, verify_table
 
@@ -167,6 +167,20 @@ class Uploads:
         node, key = self._node, ShardKey.from_blob(claim.blob, claim.shard_index, claim.generation)
         is_cached = node.cache.get(claim.blob, claim.shard_index) is not None
         return is_cached and node.files.get_size(key) == compute_file_size(claim.blob.header)
+
+    def list_shards(self, peer: Identity, blob: Blob) -> tuple[int, ...]:
+        """Return the index of each shard of `blob` whose file is durable, and not known to be damaged."""
+        node, header = self._node, blob.header
+        if not (peer.role == "aggregator" if header.is_model else peer.organization == header.member):
+            raise RefusedError(f"{peer.name} is not the sender of {describe_blob(header)}")
+        keys = [ShardKey.from_blob(blob, index, 0) for index in range(header.code.shard_count)]
+        assignment = node.database.find_assignment(get_position(header))
+        if assignment and assignment.entry.blob == blob:
+            keys = [] if assignment.is_damaged else [assignment.key]
+        size = compute_file_size(header)
+        return tuple(
+            key.shard_index for key in keys if key not in self._writing and node.files.get_size(key) == size
+        )
 
     async def admit(self, peer: Identity, request: UploadRequest, length: int) -> memoryview:
         """Return the buffer for the shard's `length` bytes, or raise FedvaultError."""

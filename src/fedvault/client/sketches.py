@@ -1,0 +1,33 @@
+"""A small linear sketch of an update, which still shows a near copy after the update is erased."""
+
+import math
+from typing import TYPE_CHECKING
+
+import numpy as np
+from blake3 import blake3
+
+if TYPE_CHECKING:
+    from fedvault.aggregation.kernels import Elements
+
+# Each of the sums adds all rows of the elements, with its own pseudorandom sign for each row.
+SUM_COUNT, ROW_ELEMENTS = 16, 31
+BLOCK_ROWS = 4096
+SKETCH_BYTES = 8 * SUM_COUNT * ROW_ELEMENTS
+
+
+def compute_sketch(elements: "Elements") -> bytes:
+    sums, step = np.zeros((SUM_COUNT, ROW_ELEMENTS), "<f8"), BLOCK_ROWS * ROW_ELEMENTS
+    for start in range(0, len(elements), step):
+        block, values = np.zeros(step), elements[start : start + step]
+        block[: len(values)] = values
+        stream = blake3(start.to_bytes(8)).digest(SUM_COUNT * BLOCK_ROWS // 8)
+        signs = 2.0 * np.unpackbits(np.frombuffer(stream, np.uint8)).reshape(SUM_COUNT, BLOCK_ROWS) - 1
+        with np.errstate(all="ignore"):
+            sums += signs @ block.reshape(BLOCK_ROWS, ROW_ELEMENTS)
+    return sums.tobytes()
+
+
+def estimate_distance(first: bytes, second: bytes) -> float:
+    """Return about the Euclidean distance of the elements that have these sketches."""
+    difference = np.frombuffer(first, "<f8") - np.frombuffer(second, "<f8")
+    return float(np.linalg.norm(difference)) / math.sqrt(SUM_COUNT)

@@ -1,0 +1,90 @@
+"""Asks storage nodes which shards of a blob they have now. A receipt can be older than its node's disk."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from contextlib import suppress
+from typing import Any
+
+from fedvault.errors import FedvaultError
+from fedvault.formats.blobs import Blob
+from fedvault.formats.config import Config, StorageNode
+from fedvault.formats.requests import ListShards, ShardIndexes
+from fedvault.network.pool import ConnectionPool
+from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS
+from fedvault.runtime.tasks import start_tasks
+from fedvault.shards.geometry import Geometry
+
+# Once enough nodes have answered, the others get this long, so a faulty one cannot delay the caller further.
+GRACE_SECONDS = 1.0
+# Each shard that is sent again extends that time at this rate.
+RESEND_BYTES_PER_SECOND = 2**22
+
+
+async def _run_calls(
+    calls: Iterable[Coroutine[Any, Any, None]],
+    is_sufficient: Callable[[], bool],
+    get_grace_seconds: Callable[[], float] = lambda: GRACE_SECONDS,
+) -> None:
+    """Return once all `calls` have ended, or the grace period after `is_sufficient()` has."""
+    loop = asyncio.get_running_loop()
+    async with start_tasks(*calls) as tasks:
+        pending = set(tasks)
+        while pending and not is_sufficient():
+            _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        start_time = loop.time()
+        while pending and (seconds := start_time + get_grace_seconds() - loop.time()) > 0:
+            _, pending = await asyncio.wait(pending, timeout=seconds)
+
+
+async def _list_shards(pool: ConnectionPool, node: StorageNode, blob: Blob) -> set[int]:
+    return set(await pool.call(node.endpoint, ListShards(blob), ShardIndexes, timeout=PROBE_TIMEOUT_SECONDS))
+
+
+async def find_stored_shards(
+    pool: ConnectionPool,
+    nodes: Iterable[StorageNode],
+    blob: Blob,
+    is_sufficient: Callable[[dict[int, set[int]]], bool],
+) -> dict[int, set[int]]:
+    """Return, by node id, the shard indexes of `blob` on each of `nodes` that answers."""
+    indexes: dict[int, set[int]] = {}
+
+    async def ask_node(node: StorageNode) -> None:
+        with suppress(FedvaultError):
+            indexes[node.node_id] = await _list_shards(pool, node, blob)
+
+    await _run_calls(map(ask_node, nodes), lambda: is_sufficient(indexes))
+    return indexes
+
+
+async def confirm_shards(
+    pool: ConnectionPool,
+    config: Config,
+    blob: Blob,
+    holders: Sequence[int],
+    send: Callable[[StorageNode, int], Awaitable[object]],
+) -> int:
+    """Return how many `holders` of a certified blob have their shard, after `send` to each that lacks it.
+
+    Repair covers only certified shards, so only an answer after the commit shows that none was lost before.
+    With `data_shards` confirmations, repair restores the shards of the other holders.
+    """
+    confirmed, missing = set[int](), set[int]()
+
+    async def confirm_shard(shard_index: int, node: StorageNode) -> None:
+        with suppress(FedvaultError):
+            if shard_index not in await _list_shards(pool, node, blob):
+                missing.add(shard_index)
+                await send(node, shard_index)
+            confirmed.add(shard_index)
+
+    await _run_calls(
+        (
+            confirm_shard(index, config.nodes[item])
+            for index, item in enumerate(holders)
+            if item in config.nodes
+        ),
+        lambda: len(confirmed) >= blob.header.code.data_shards,
+        lambda: GRACE_SECONDS + len(missing) * Geometry(blob.header).shard_bytes / RESEND_BYTES_PER_SECOND,
+    )
+    return len(confirmed)

@@ -1,0 +1,201 @@
+"""Submissions that are repeated after an outage, a crash or a withdrawal."""
+
+import asyncio
+from collections import Counter
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault import Client, InvalidInputError, RefusedError, UnavailableError
+from fedvault.adapters.reader import build_payload
+from fedvault.home.signing_log import read_reservation, release_round, reserve_round
+from fedvault.remote.shard_writer import Upload
+from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
+from fedvault.shards.fingerprints import compute_fingerprint
+from tests.cluster.governance_support import execute_proposal
+from tests.cluster.harness import TIMEOUT, wait_until
+from tests.support.deferred_timeouts import defer_timeouts, defer_timeouts_to_stage
+from tests.support.interrupted_submissions import submit_until_reserved
+from tests.support.storage import list_shard_files, locate_shards, set_node_states
+
+MEMBER = "member-00"
+
+
+def get_fingerprint(cluster, update):
+    return compute_fingerprint(build_payload(update, cluster.genesis.spec)).hex()
+
+
+def get_refusal(cluster, update, *arguments, **options):
+    with pytest.raises(RefusedError) as caught:
+        cluster.get_client(MEMBER).submit_update(update, *arguments, timeout=TIMEOUT, **options)
+    return caught.value
+
+
+def count_uncertified_shards(cluster):
+    """Return the number of files of round 1 on each node that has one."""
+    nodes = cluster.list_names("storage")
+    return Counter(name for name in nodes for path in list_shard_files(cluster, name) if path.name[0] == "1")
+
+
+def has_failed_attempt(stages):
+    return any(stage.startswith(("retrying", "waiting for a quorum")) for stage in stages)
+
+
+@pytest.mark.parametrize(("role", "stopped_count"), [("storage", 3), ("validator", 2)])
+def test_outage_neither_binds_the_member_nor_uses_up_its_quota(cluster, role, stopped_count):
+    """Each attempt is a new process with a new adapter, like a training job that restarts."""
+    updates = [cluster.create_update(MEMBER, seed) for seed in range(MAX_UNCERTIFIED_SHARDS_PER_MEMBER + 2)]
+    stopped = cluster.list_names(role)[-stopped_count:]
+    cluster.kill(*stopped)
+    for update in updates[:-1]:
+        with (
+            Client(cluster.get_home(MEMBER)) as client,
+            defer_timeouts(has_failed_attempt),
+            pytest.raises(UnavailableError),
+        ):
+            client.submit_update(update, 1, timeout=0.1)
+    cluster.start(*stopped)
+    assert max(count_uncertified_shards(cluster).values()) == 1
+    certificate = cluster.get_client(MEMBER).submit_update(updates[-1], 1, timeout=TIMEOUT)
+    assert certificate.fingerprint == get_fingerprint(cluster, updates[-1])
+    assert cluster.get_client().list_evidence() == []
+
+
+@pytest.mark.parametrize("event", ["none", "key_rotation"])
+def test_next_call_completes_the_update_of_a_crashed_one(cluster, event):
+    lost, retrained = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
+    submit_until_reserved(cluster, MEMBER, lost)
+    if event == "key_rotation":
+        cluster.run_cli("keys", "rotate", "submit", "decryption", home=MEMBER)
+    refusal = get_refusal(cluster, retrained, 1)
+    assert refusal.code == "conflict" and "now saved" in str(refusal)
+    assert cluster.get_client().get_update(1, MEMBER).fingerprint == get_fingerprint(cluster, lost)
+    assert cluster.get_client().list_evidence() == []
+
+
+def test_reserved_update_is_not_certified_for_another_parent(cluster):
+    """The home's record is as it would be after the ledger was restored, and round 1 got another parent."""
+    home, (first, second) = (
+        cluster.get_client(MEMBER).home,
+        (cluster.create_update(MEMBER, n) for n in (1, 2)),
+    )
+    submit_until_reserved(cluster, MEMBER, first)
+    fingerprint, stored = read_reservation(home, 1)
+    release_round(home, 1, fingerprint)
+    reserve_round(
+        home, 1, fingerprint, replace(stored, statement=replace(stored.statement, parent=bytes(32)))
+    )
+    assert [get_refusal(cluster, update, 1).code for update in (first, second)] == ["replay", "conflict"]
+    assert cluster.get_client().get_round(1).updates == []
+
+
+def test_damaged_signing_log_is_replaced_and_the_validators_still_prevent_evidence(cluster):
+    first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
+    submit_until_reserved(cluster, MEMBER, first)
+    (path,) = cluster.get_home(MEMBER).glob("signed/*/1")
+    data, home = path.read_bytes(), cluster.get_client(MEMBER).home
+    for damaged in (b"", bytes(len(data)), b"\xb0" + data[1:], b"0" * 8 + data[8:], data[:-1]):
+        path.write_bytes(damaged)
+        assert read_reservation(home, 1) is None
+    assert "another copy" in str(get_refusal(cluster, second, 1))
+    certificate = cluster.get_client(MEMBER).submit_update(first, 1, timeout=TIMEOUT)
+    assert read_reservation(home, 1).fingerprint.hex() == certificate.fingerprint
+    assert cluster.get_client().list_evidence() == []
+
+
+def test_revocation_during_the_upload_leaves_the_round_to_another_update(cluster):
+    client, parent = cluster.get_client(MEMBER), cluster.get_client().get_model()
+    first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
+    client.submit_update(first, parent=parent, timeout=TIMEOUT)
+    execute_proposal(cluster, "--rollback", 0)
+    complete_upload = Upload.complete
+
+    async def revoke_and_upload(upload, config):
+        await asyncio.to_thread(cluster.run_cli, "revoke", "--round", 1, "--reason", "test", home=MEMBER)
+        return await complete_upload(upload, config)
+
+    with mock.patch.object(Upload, "complete", revoke_and_upload):
+        assert get_refusal(cluster, first, parent=parent).code == "replay"
+    assert client.submit_update(second, parent=parent, timeout=TIMEOUT).round_number == 2
+
+
+def test_retry_reports_a_changed_reference_a_revocation_and_an_erasure(create_cluster):
+    cluster = create_cluster(allow_erasure=True)
+    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
+    certificate = client.submit_update(update, 1, reference="first", timeout=TIMEOUT)
+    refusal = get_refusal(cluster, update, 1, reference="second")
+    assert refusal.code == "conflict" and "'first'" in str(refusal)
+    assert client.submit_update(update, 1, reference="first", timeout=TIMEOUT) == certificate
+    client.revoke_update(1, "test")
+    assert get_refusal(cluster, update, 1).code == "replay"
+    cluster.run_round(cluster.members[1:])
+    execute_proposal(cluster, "--erase", 1, MEMBER)
+    assert get_refusal(cluster, update, 1).code == "erased"
+
+
+def test_retry_finds_its_certificate_in_a_task_that_finished_without_another_model(cluster):
+    client, parent = cluster.get_client(MEMBER), cluster.get_client().get_model()
+    update = cluster.create_update(MEMBER, 1)
+    certificate = client.submit_update(update, parent=parent, timeout=TIMEOUT)
+    execute_proposal(cluster, "--finish-task", "default")
+    wait_until(lambda: client.get_progress().state == "finished")
+    assert client.submit_update(update, parent=parent, timeout=TIMEOUT) == certificate
+    assert get_refusal(cluster, cluster.create_update(MEMBER, 2), parent=parent).code == "task_finished"
+
+
+def test_adapter_that_equals_its_parent_is_refused_and_leaves_the_round_free(cluster, tmp_path):
+    client = cluster.get_client(MEMBER)
+    client.get_model().save(tmp_path)
+    with pytest.raises(InvalidInputError, match="untrained"):
+        client.submit_update(tmp_path, 1, timeout=TIMEOUT)
+    assert client.submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT).round_number == 1
+
+
+@pytest.fixture
+def near_copy(cluster):
+    """Almost the member's input of model 1, after a rollback to model 0."""
+    update = cluster.create_update(MEMBER, 1)
+    cluster.run_round()
+    execute_proposal(cluster, "--rollback", 0)
+    return {name: values * (1 + 2**-20) for name, values in update.items()}, cluster.get_client().get_model()
+
+
+def test_near_copy_check_waits_for_holders_that_are_down(cluster, near_copy):
+    (update, parent), holders = near_copy, locate_shards(cluster, 1, MEMBER)
+    cluster.kill(*holders)
+    with defer_timeouts_to_stage("waiting to compare"), pytest.raises(UnavailableError):
+        cluster.get_client(MEMBER).submit_update(update, parent=parent, timeout=0.1)
+    cluster.start(*holders)
+    assert get_refusal(cluster, update, parent=parent).code == "replay"
+
+
+def test_earlier_update_that_is_lost_for_good_blocks_no_submission(cluster, near_copy):
+    holders, parent = locate_shards(cluster, 1, MEMBER), near_copy[1]
+    cluster.wipe(*holders[:5])
+    cluster.start(*holders[1:5])
+    set_node_states(cluster, holders[:1], "lost")
+    update = cluster.create_update(MEMBER, 7, parent)
+    assert cluster.get_client(MEMBER).submit_update(update, parent=parent, timeout=TIMEOUT).round_number == 3
+
+
+def test_home_that_cannot_open_its_earlier_input_is_refused(cluster, near_copy):
+    update, parent = near_copy
+    (cluster.get_home(MEMBER) / "keys" / "decryption.key").unlink()
+    public_key = cluster.run_cli("keys", "create", "decryption", home=MEMBER)["public_key"]
+    cluster.run_cli("keys", "rotate", "decryption", "--public-key", public_key, home=MEMBER)
+    assert "cannot compare" in str(get_refusal(cluster, update, parent=parent))
+
+
+def test_near_copy_of_an_erased_input_is_refused_and_new_training_is_saved(create_cluster):
+    cluster = create_cluster(allow_erasure=True)
+    erased, parent = cluster.create_update(MEMBER, 1), cluster.get_client().get_model()
+    cluster.run_round()
+    execute_proposal(cluster, "--erase", 1, MEMBER, "--rollback", 0)
+    near_copy = {name: values * (1 + 2**-20) for name, values in erased.items()}
+    assert get_refusal(cluster, near_copy, parent=parent).code == "replay"
+    (path,) = cluster.get_home(MEMBER).glob(f"training/*/sketch-{get_fingerprint(cluster, erased)}")
+    path.rename(hidden := path.with_name("hidden"))
+    assert "cannot compare" in str(get_refusal(cluster, near_copy, parent=parent))
+    hidden.rename(path)
+    assert len(cluster.run_round().manifest.inputs) == 4

@@ -1,0 +1,102 @@
+"""Holders lose their disks between their receipts and the commit, when no repair covers the shards."""
+
+import asyncio
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from fedvault import Client, UnavailableError
+from fedvault.formats.blobs import list_holders
+from fedvault.formats.round_records import ModelRecord
+from fedvault.remote.ledger_client import LedgerClient
+from tests.cluster.harness import TIMEOUT, wait_until
+from tests.support.deferred_timeouts import defer_timeouts_to_stage
+from tests.support.faulty_servers import count_faults, record_fault, run_faulty, wrap_method
+from tests.support.interrupted_submissions import CrashError
+from tests.support.storage import get_shard_root, list_shard_copies, locate_shards
+
+MEMBER = "member-00"
+SHARD_COUNT = 6
+
+
+def replace_disks(cluster, names):
+    cluster.wipe(*names)
+    cluster.start(*names)
+
+
+def replace_disks_before_commit(cluster, error=None):
+    """Return a patch under which all but one holder lose the member's update. `error` follows the commit."""
+    ledger = cluster.get_client(MEMBER).session.ledger
+    submit_record = ledger.submit_record
+
+    async def submit_late(record):
+        names = [ledger.head.config.nodes[node_id].name for node_id in list_holders(record.receipts)]
+        await asyncio.to_thread(replace_disks, cluster, names[1:])
+        proof = await submit_record(record)
+        if error:
+            raise error
+        return proof
+
+    return mock.patch.object(ledger, "submit_record", submit_late)
+
+
+def assert_readable(cluster, update):
+    tensors = cluster.get_client().get_update(1, MEMBER, timeout=30).tensors
+    assert all(np.array_equal(tensors[name], values) for name, values in update.items())
+
+
+def test_lost_shards_are_sent_again_before_the_update_is_saved(cluster):
+    update = cluster.create_update(MEMBER, 1)
+    with replace_disks_before_commit(cluster):
+        cluster.get_client(MEMBER).submit_update(update, 1, timeout=TIMEOUT)
+    assert_readable(cluster, update)
+
+
+def test_retry_that_finds_its_certificate_sends_the_lost_shards(cluster):
+    update = cluster.create_update(MEMBER, 1)
+    with replace_disks_before_commit(cluster, CrashError), pytest.raises(CrashError):
+        cluster.get_client(MEMBER).submit_update(update, 1, timeout=TIMEOUT)
+    assert len(list_shard_copies(cluster, get_shard_root(cluster, 1, MEMBER))) < SHARD_COUNT
+    cluster.run_cli("keys", "rotate", "submit", "decryption", home=MEMBER)
+    with Client(cluster.get_home(MEMBER)) as client:
+        client.submit_update(update, 1, timeout=TIMEOUT)
+    assert_readable(cluster, update)
+
+
+def test_update_counts_as_saved_only_while_enough_holders_confirm_it(cluster):
+    update, client = cluster.create_update(MEMBER, 1), cluster.get_client(MEMBER)
+    certificate, holders = client.submit_update(update, 1, timeout=TIMEOUT), locate_shards(cluster, 1, MEMBER)
+    cluster.pause(*holders[:2])
+    cluster.kill(*holders[2:4])
+    assert client.submit_update(update, 1, timeout=TIMEOUT) == certificate
+    cluster.kill(*holders[:2], holders[4])
+    with defer_timeouts_to_stage("1 holders confirm"), pytest.raises(UnavailableError):
+        client.submit_update(update, 1, timeout=0.1)
+
+
+def hold_model_records(release_path):
+    """Keep each model's record, with its receipts, until `release_path` exists."""
+
+    @wrap_method(LedgerClient, "submit_record")
+    async def submit_record(original, ledger, record, *arguments):
+        if isinstance(record, ModelRecord):
+            record_fault()
+            while not Path(release_path).exists():
+                await asyncio.sleep(0.05)
+        return await original(ledger, record, *arguments)
+
+
+def test_holders_pull_the_lost_shards_of_a_model_again(cluster, tmp_path):
+    aggregators, parent = cluster.list_names("aggregator"), cluster.get_client().get_model()
+    with run_faulty(cluster, hold_model_records, aggregators, tmp_path / "release"):
+        for member in cluster.members:
+            update = cluster.create_update(member, 1, parent)
+            cluster.get_client(member).submit_update(update, parent=parent, timeout=TIMEOUT)
+        wait_until(lambda: all(count_faults(cluster, name) for name in aggregators))
+        replace_disks(cluster, cluster.list_names("storage"))
+        (tmp_path / "release").touch()
+        wait_until(lambda: cluster.get_client().get_round().round_number == 2)
+        # Unlike `wait_for_model`, this reads from the holders.
+        assert len(cluster.get_client().get_model(1, timeout=TIMEOUT).manifest.inputs) == 4
