@@ -1,10 +1,12 @@
 """A validator's votes against a storage node that answers no probe."""
 
 import asyncio
+from contextlib import suppress
+from unittest import mock
 
 import pytest
 
-from fedvault.errors import UnavailableError
+from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.governance import SetParameters
 from fedvault.formats.storage_requests import ReportNode
 from fedvault.network.pool import ConnectionPool
@@ -13,6 +15,7 @@ from tests.support.consortium import Consortium, get_key
 from tests.support.governance import commit_changes
 from tests.support.node_faults import find_first_vote_minute
 from tests.support.repair import create_state_record
+from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 
 def test_probes_before_a_reinstatement_give_no_vote_against_the_reinstated_node(monkeypatch):
@@ -55,3 +58,31 @@ def test_vote_needs_one_fault_that_lasts_for_lost_after_seconds(monkeypatch, fau
 def test_restarts_do_not_excuse_a_node_that_keeps_lacking_a_shard(monkeypatch):
     """A failed fsync stops the node at each restoration, which also resets its own timer."""
     assert find_first_vote_minute(monkeypatch, [1, None, None] * 480) == 91
+
+
+@pytest.mark.parametrize(("ready_minutes", "expected_minute"), [((), 35), ((22, 23), 55)])
+def test_owner_cannot_restart_the_timer_of_a_dead_node(monkeypatch, ready_minutes, expected_minute):
+    """The owner declares the node lost after 20 minutes, and reinstates it 5 minutes later."""
+
+    async def call_node(*arguments, **options):
+        if read_loop_time() // 60 not in ready_minutes:
+            raise UnavailableError("the node is down")
+        return mock.Mock(state="ready")
+
+    monkeypatch.setattr(ConnectionPool, "call", call_node)
+    consortium = Consortium(6)
+    ledger, reporter = consortium.create_ledger(), get_key("member-02", "validator").public_key
+
+    async def find_vote_minute():
+        monitor = StorageMonitor(ledger, None, get_key("member-01", "validator"), None)
+        for minute in range(90):
+            if state := {20: "lost", 25: "active"}.get(minute):
+                consortium.commit(ledger, create_state_record(consortium, ledger.head, 0, state))
+            with suppress(RefusedError):
+                if await monitor.answer(reporter, ReportNode(0, None)):
+                    break
+            await asyncio.sleep(60.01)
+        await monitor.close()
+        return minute
+
+    assert run_in_virtual_time(find_vote_minute())[0] == expected_minute

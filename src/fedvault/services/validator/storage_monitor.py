@@ -113,12 +113,26 @@ class StorageMonitor:
             return None
         return LossVote(*self._sign_with_time(Tag.NODE_LOSS, claim), claim)
 
+    async def _wait_while_lost(self, node_id: int, watch: _Watch) -> bool:
+        """Return False if the node becomes ready, or stays lost for `lost_after_seconds`.
+
+        Otherwise its outage continues, because the owner of a dead node can declare and reinstate it at will.
+        """
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + self._ledger.head.config.storage.lost_after_seconds
+        while self._ledger.head.config.nodes[node_id].state == "lost":
+            await watch.check.is_at_fault()
+            if watch.check.is_ready or loop.time() >= deadline:
+                return False
+            await asyncio.sleep(compute_probe_interval(self._ledger.head.config))
+        return True
+
     async def _probe_while_at_fault(self, node_id: int, watch: _Watch) -> None:
-        """Raise RefusedError once the node is declared lost, or may not be declared lost."""
+        """Raise RefusedError if the node is lost without an outage, or may not be declared lost."""
         last_failure_time, announced_reports, timed_sequence = 0.0, list[ReportNode](), None
         # By missing blob, or None for the current outage.
         failed_seconds: dict[BlobName | None, float] = {}
-        while True:
+        while None not in failed_seconds or await self._wait_while_lost(node_id, watch):
             claim = self._create_claim(node_id)
             if not await watch.check.is_at_fault():
                 break
@@ -126,7 +140,8 @@ class StorageMonitor:
             interval, now = compute_probe_interval(config), asyncio.get_running_loop().time()
             names = watch.check.failed_blobs
             if claim.sequence != timed_sequence:
-                timed_sequence, failed_seconds = claim.sequence, {}
+                outage = {name: seconds for name, seconds in failed_seconds.items() if name is None}
+                timed_sequence, failed_seconds = claim.sequence, outage
             fault, seconds = names[0] if watch.check.is_ready else None, 0.0
             if fault in failed_seconds:
                 # Time for which this process was suspended is no evidence about the node.
