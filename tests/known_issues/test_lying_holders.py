@@ -1,0 +1,86 @@
+"""Known issues of holders that confirm shards which they lack, or which they refuse to a repair."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from fedvault.formats.storage_requests import BlobName, ScanBlobs
+from fedvault.ledger.health import scan_blobs
+from fedvault.remote import missing_shards
+from fedvault.services.storage import collector
+from fedvault.services.storage.assignments import NEVER
+from fedvault.services.storage.shard_files import ShardKey
+from tests.known_issues.support import KnownIssueError, known_issue
+from tests.support.blocks import list_committed_blocks
+from tests.support.consortium import Consortium
+from tests.support.repair import (
+    create_move,
+    create_relocation_record,
+    create_state_record,
+    create_update_on_nodes,
+    get_entry,
+)
+from tests.support.storage_node import create_node
+
+
+@pytest.fixture
+def store():
+    """A consortium and its ledger. The updates of round 1 are on nodes 2, 4 and 6, with the code 2+1."""
+    consortium = Consortium(4)
+    ledger = consortium.create_ledger()
+    for member in ledger.head.config.trainers:
+        consortium.commit(ledger, create_update_on_nodes(consortium, ledger.head, member, [2, 4, 6]))
+    consortium.commit(ledger, consortium.create_close(ledger.head))
+    consortium.commit(ledger, consortium.create_model(ledger.head))
+    return consortium, ledger
+
+
+@known_issue
+def test_move_without_data_leaves_its_shard_pending(store):
+    """The repairer and the new holder collude: the receipt is signed, and no shard is sent."""
+    consortium, ledger = store
+
+    def count_pending_shards():
+        return scan_blobs(
+            ledger.store, ledger.head.config, ScanBlobs(BlobName(1, ""), 0, (), ())
+        ).pending_shard_count
+
+    consortium.commit(ledger, create_state_record(consortium, ledger.head, 2, "lost"))
+    entry, pending_count = get_entry(ledger, 1, "member-01"), count_pending_shards()
+    move = create_move(consortium, ledger.head, entry, 0, 0)
+    consortium.commit(ledger, create_relocation_record(consortium, ledger.head, entry, move))
+    if count_pending_shards() < pending_count:
+        raise KnownIssueError("the blob counts as repaired until a check catches the new holder")
+
+
+@known_issue
+def test_blobs_whose_repair_one_member_blocks_get_no_node_declared_lost(store, monkeypatch):
+    """Node 2 lacks its shards, and node 4 confirms its own but can refuse them to the repair."""
+    consortium, ledger = store
+    monkeypatch.setattr(missing_shards, "find_confirming_holders", mock.AsyncMock(return_value=[4, 6]))
+    missing = missing_shards.MissingShards(None, consortium.consortium_id, 2)
+    entries = [get_entry(ledger, 1, member) for member in ("member-00", "member-01")]
+    first, second = (asyncio.run(missing.add_blob(ledger.head.config, entry)) for entry in entries)
+    assert not first
+    if second:
+        raise KnownIssueError("two senders' blobs justify the declaration of a correct node")
+
+
+@known_issue
+def test_only_real_copy_is_kept_when_its_sender_exceeds_its_limit(store, tmp_path, monkeypatch):
+    """The shard's holder proves nothing, and the other holders' confirmations can be false."""
+    ledger, node = store[1], create_node(tmp_path, round_number=0)
+    node.replica.apply_blocks(list_committed_blocks(ledger, 1))
+    entry = get_entry(ledger, 1, "member-01")
+    key = ShardKey.from_blob(entry.blob, 0, 0)
+    node.files.get_path(key).parent.mkdir()
+    node.files.get_path(key).touch()
+    for index in range(collector.MAX_RETAINED_SHARDS_PER_SENDER + 1):
+        node.database.add_unassigned(key._replace(generation=index), 1, "sender", NEVER if index else 0)
+    node.fetch_entry = mock.AsyncMock(return_value=entry)
+    monkeypatch.setattr(collector, "verify_copy", mock.AsyncMock(return_value=False))
+    monkeypatch.setattr(collector, "find_confirming_holders", mock.AsyncMock(return_value=[4, 6]))
+    asyncio.run(collector.Collector(node).collect_garbage())
+    if not node.files.get_path(key).exists():
+        raise KnownIssueError("the copy goes to the trash on the word of data_shards holders")
