@@ -4,6 +4,7 @@ The queue, the rebuilder and the relocator are the real ones, in virtual time.
 """
 
 import asyncio
+import dataclasses
 import random
 from collections import Counter
 
@@ -343,6 +344,18 @@ def test_continuous_new_work_does_not_starve_a_blob_that_has_failed(
     # Each failing blob precedes it once, with 2 calls that time out after 20 s.
     assert not store.run_repairer(rounds, 300 + failing_blob_count * 2 * 20)
     assert failed_uploads
+
+
+def test_blob_without_redundancy_is_retried_before_the_earlier_failures_of_others(tmp_path):
+    """It has failed once, after 60 blobs whose every attempt takes 160 s."""
+    store = Store(tmp_path, upload_behavior="stall")
+    store.add_blobs(*UNREPAIRABLE_BLOBS["faulty recipient"][:2])
+    (number,) = rounds = store.add_blobs(*REPAIRABLE_BLOBS["one recipient"][:2], count=1)
+    database, position = store.node.database, (number, "member-00")
+    database.put_assignment(dataclasses.replace(database.find_assignment(position), redundancy=0))
+    for index in sorted(store.shards):
+        database.record_attempt((index, "member-00"), index)
+    assert not store.run_repairer(rounds, 200)
 
 
 def test_attempts_reach_a_working_recipient_beyond_the_uploads_of_one_attempt(tmp_path):

@@ -20,8 +20,9 @@ MAX_SKIPPED_PAGE_SECONDS = 1.0
 MIN_PASS_INTERVAL_SECONDS = 0.5
 MAX_SCAN_CPU_FRACTION = 0.05
 
-# A heap of (failure time, index in the scan, position). Positions of different tasks are not comparable.
-_RetryHeap: TypeAlias = list[tuple[float, int, Position]]
+# By whether the blobs survive no further loss: a heap of (failure time, index in the scan, position).
+# Positions of different tasks are not comparable.
+_RetryHeaps: TypeAlias = dict[bool, list[tuple[float, int, Position]]]
 
 
 class Repairer:
@@ -36,8 +37,8 @@ class Repairer:
         self._planned_caps: tuple[int, int, int] | None = None
         self._config_changed = asyncio.Event()
         self._pass_outdated = asyncio.Event()
-        # The blob that `_start_retry` has started last.
-        self._retry_position: Position | None = None
+        # The blob that `_start_retries` has started last, for each key of _RetryHeaps.
+        self._retry_positions: dict[bool, Position] = {}
         node.follower.listeners.append(lambda blocks: self._handle_blocks())
 
     def _handle_blocks(self) -> None:
@@ -89,17 +90,18 @@ class Repairer:
         await self.jobs.start_job(assignment)
         return True
 
-    async def _start_retry(self, failed: _RetryHeap) -> None:
-        """Keep one slot for the least recently failed blob, and remove it from `failed`.
+    async def _start_retries(self, failed: _RetryHeaps) -> None:
+        """Keep one slot for the least recently failed blob of each heap, and remove it from `failed`.
 
         A member can requeue its shards many times, which would otherwise precede every retry (journal/400).
         """
-        if failed and not self.jobs.is_running(self._retry_position):
-            failure_time, _, position = heapq.heappop(failed)
-            self._retry_position = position
-            # The time differs if this pass has already made an attempt.
-            if self._get_failure_time(position) == failure_time:
-                await self._start_job_if_due(position)
+        for is_urgent, heap in failed.items():
+            if heap and not self.jobs.is_running(self._retry_positions.get(is_urgent)):
+                failure_time, _, position = heapq.heappop(heap)
+                self._retry_positions[is_urgent] = position
+                # The time differs if this pass has already made an attempt.
+                if self._get_failure_time(position) == failure_time:
+                    await self._start_job_if_due(position)
 
     def _is_pass_over(self, start_time: float, skipped_seconds: float) -> bool:
         """The next pass scans the skipped pages again, so jobs start for at least as long (journal/405)."""
@@ -109,7 +111,7 @@ class Repairer:
         )
 
     async def _start_deferred_jobs(
-        self, positions: list[Position], failed: _RetryHeap, skipped_seconds: float
+        self, positions: list[Position], failed: _RetryHeaps, skipped_seconds: float
     ) -> bool:
         """Return whether the pass has reached its end. The deadline is new, because the scan may be long.
 
@@ -120,7 +122,7 @@ class Repairer:
             if not await self._start_job_if_due(position):
                 await asyncio.sleep(0)
                 continue
-            await self._start_retry(failed)
+            await self._start_retries(failed)
             if self._is_pass_over(start_time, skipped_seconds):
                 return False
         return True
@@ -134,7 +136,7 @@ class Repairer:
         node, last, scan_seconds, deferred = self._node, None, 0.0, list[Position]()
         # `skipped_seconds` is the duration of the pages that have started no job.
         pass_start_time, skipped_seconds = self._read_clock(), 0.0
-        failed: _RetryHeap = []
+        failed: _RetryHeaps = {True: [], False: []}
         node.repair_needed.clear()
         self._pass_outdated.clear()
         while True:
@@ -150,12 +152,13 @@ class Repairer:
                 if self.jobs.is_likely_to_fail(assignment):
                     deferred.append(assignment.position)
                     if (failure_time := self.jobs.find_failure_time(assignment.position)) is not None:
-                        heapq.heappush(failed, (failure_time, len(deferred), assignment.position))
+                        heap = failed[assignment.redundancy == 0]
+                        heapq.heappush(heap, (failure_time, len(deferred), assignment.position))
                     await asyncio.sleep(0)
                     continue
                 is_page_skipped = False
                 await self.jobs.start_job(assignment)
-                await self._start_retry(failed)
+                await self._start_retries(failed)
                 if self._is_pass_over(pass_start_time + skipped_seconds, skipped_seconds):
                     return
             last = page[-1]
