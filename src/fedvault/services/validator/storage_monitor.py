@@ -140,8 +140,8 @@ class StorageMonitor:
             interval, now = compute_probe_interval(config), asyncio.get_running_loop().time()
             names = watch.check.failed_blobs
             if claim.sequence != timed_sequence:
-                outage = {name: seconds for name, seconds in failed_seconds.items() if name is None}
-                timed_sequence, failed_seconds = claim.sequence, outage
+                timed_sequence = claim.sequence
+                failed_seconds = {None: failed_seconds[None]} if None in failed_seconds else {}
             fault, seconds = names[0] if watch.check.is_ready else None, 0.0
             if fault in failed_seconds:
                 # Time for which this process was suspended is no evidence about the node.
