@@ -1,0 +1,43 @@
+"""Known issues of what the ledger certifies without the client's own checks."""
+
+from contextlib import suppress
+from unittest import mock
+
+from fedvault import RefusedError, UnavailableError
+from tests.cluster.harness import TIMEOUT
+from tests.compatibility.fixture_support import extract_fixture, open_cluster
+from tests.known_issues.support import KnownIssueError, known_issue
+from tests.support.interrupted_submissions import CrashError
+from tests.support.storage import get_shard_root, list_shard_copies
+
+MEMBER = "member-00"
+
+
+@known_issue
+def test_ledger_refuses_receipts_from_before_the_loss_of_their_disks(cluster):
+    """The sender crashes after the commit, so it neither reports the update as saved nor sends it again."""
+    client, nodes = cluster.get_client(MEMBER), cluster.list_names("storage")
+    with mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError) as submit_record:
+        with suppress(CrashError):
+            client.submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT)
+        (record,) = submit_record.call_args.args
+    cluster.wipe(*nodes)
+    cluster.start(*nodes)
+    with suppress(RefusedError, UnavailableError):
+        client.run(client.session.ledger.submit_record(record), TIMEOUT)
+    if client.get_round(1).updates and not list_shard_copies(cluster, get_shard_root(cluster, 1, MEMBER)):
+        raise KnownIssueError("the update is certified, and no node has a shard of it")
+
+
+@known_issue
+def test_ledger_refuses_a_revoked_update_of_release_0_1_under_its_new_fingerprint(tmp_path):
+    with open_cluster(extract_fixture("0.1.0", tmp_path) / "cluster") as cluster:
+        cluster.start()
+        auditor = cluster.get_client()
+        assert next(item for item in auditor.get_round(2).updates if item.member == MEMBER).revoked_index
+        tensors, parent = auditor.get_update(2, MEMBER).tensors, auditor.get_model()
+        with suppress(RefusedError):
+            cluster.get_client(MEMBER).submit_update(
+                tensors, parent=parent, timeout=TIMEOUT, skip_checks=True
+            )
+            raise KnownIssueError("the revoked update is certified again")
