@@ -403,6 +403,18 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [695](695-a-conflict-after-a-task-has-finished.md) | A conflict after a task has finished | Holds |
 | [696](696-standbys-read-again.md) | Standbys read whenever their link has room | Holds |
 | [697](697-a-node-that-declares-itself-first.md) | A node that declares itself before it is challenged | Holds |
+| [700](700-old-disks-resume-an-epoch.md) | Founders with old disks resumed their epoch | Holds |
+| [701](701-recovery-from-the-genesis.md) | `validator recover` and `found install` started a second chain | Holds |
+| [702](702-newcomers-halt-the-ledger.md) | Admissions and removals halted the ledger | Holds |
+| [703](703-read-error-discards-the-ledger.md) | One failed read discarded an intact ledger | Holds |
+| [704](704-lost-page-of-the-ledger-database.md) | A lost page write went unnoticed in the ledger database | Holds |
+| [705](705-zeroed-last-batch.md) | A vote log forgot a durable vote | Holds |
+| [706](706-certificates-without-blocks.md) | The ledger stayed halted after a recovery | Holds |
+| [707](707-two-chains-after-a-recovery.md) | An absent validator's return crashed the others | Holds |
+| [708](708-refusals-of-former-validators.md) | Outdated validators gave a final `unauthorized` | Holds |
+| [709](709-install-after-a-full-disk.md) | `found install` could not be repeated | Holds |
+| [710](710-group-keys-from-anyone.md) | Anyone could generate the first group keys | Holds |
+| [711](711-shards-of-another-chain.md) | Storage nodes hung on, or deleted the shards of, another chain | Holds |
 | [720](720-the-ledger-names-the-decryption-key.md) | # A replaced decryption key opened the member's later updates | Holds |
 | [721](721-runbooks-with-separate-keys.md) | # Runbooks failed with the keys separated | Holds |
 | [722](722-the-ledger-checks-a-new-code.md) | # Two proposals left less redundancy than either stated | Holds |
@@ -415,6 +427,36 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [729](729-round-0-of-a-new-task.md) | # A new task could neither start nor finish | Holds |
 | [730](730-what-a-suspension-stops.md) | # A suspension did not stop a stolen admin key, and hid that it dropped an aggregator | Holds |
 | [731](731-replacing-every-aggregator.md) | # Replacing every aggregator stopped the round until an auditor acted | Holds |
+| [740](740-retired-nodes.md) | A removed member's lost nodes could never serve again | Holds |
+| [741](741-shards-beyond-the-caps.md) | Lower caps moved no shard | Holds |
+| [742](742-checksum-of-the-node-database.md) | Undetected damage in a node's database | Holds |
+| [743](743-reserve-within-the-caps.md) | The repair reserve ignored the caps | Holds |
+| [744](744-blobs-without-a-repairer.md) | Two repairs that never started | Holds |
+| [745](745-copies-of-former-holders.md) | Spare copies were ignored | Holds |
+| [746](746-draining-nodes-restore.md) | A draining node never restored a shard | Holds |
+| [747](747-steps-of-the-clock.md) | A clock step stopped repairs, or emptied the trash | Holds |
+| [748](748-scrub-passes-end.md) | The scrub did not return to old shards | Holds |
+| [749](749-unrepairable-blobs.md) | Unrepairable blobs starved a repairable one | Holds |
+| [750](750-reads-without-a-log-line.md) | Blobs were served without a line in the access log | Holds |
+| [751](751-bit-error-in-a-spill-file.md) | A bit error in a spill file ended the aggregator | Holds |
+| [752](752-new-key-on-an-unwritable-disk.md) | An unwritable node restarted for ever after a new key or address | Holds |
+| [753](753-outages-outlast-a-reinstatement.md) | An owner could restart the loss timer of its dead node | Holds |
+| [754](754-retries-without-redundancy.md) | A blob without redundancy waited behind every other failure | Holds |
+| [760](760-stale-receipts.md) | A receipt can be older than its node's disk | Holds |
+| [761](761-retries-and-the-upload-quota.md) | Retries used up the quota of uncertified shards | Holds |
+| [762](762-reservation-after-the-upload.md) | A failed upload bound the member to its adapter | Holds |
+| [763](763-retry-of-a-withdrawn-update.md) | A retry reported the wrong result | Holds |
+| [764](764-near-copy-check-without-its-input.md) | The near-copy check passed whatever it could not read | Holds |
+| [765](765-untrained-adapter.md) | `submit` certified the untrained global model | Holds |
+| [766](766-parent-without-a-quorum.md) | `wait_for_parent` relied on one validator | Holds |
+| [767](767-key-rotation-during-a-report.md) | A key rotation failed `report_metrics` | Holds |
+| [768](768-damaged-signing-log.md) | A damaged signing log gave a traceback or a false `conflict` | Holds |
+| [769](769-pending-update-of-another-parent.md) | A pending update was certified for another parent | Holds |
+| [770](770-saving-changed-tensors.md) | `save` wrote changed tensors as certified | Holds |
+| [771](771-subclasses-of-str.md) | A subclass of `str` was signed by its name | Holds |
+| [772](772-calls-that-outlast-their-timeout.md) | Calls outlasted their timeouts | Holds |
+| [773](773-undocumented-errors-of-the-api.md) | Ordinary programs got undocumented errors | Holds |
+| [774](774-output-to-a-device.md) | `update get --output` replaced a device with plaintext | Holds |
 | [780](780-passphrase-from-a-pipe.md) | A passphrase from a pipe | Holds |
 | [781](781-etimedout-is-no-deadline.md) | `ETIMEDOUT` is not the caller's timeout | Holds |
 | [782](782-stopping-the-key-sync-unit.md) | Stopping the key-sync unit | Holds |
@@ -434,3 +476,6 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [868](868-correct-models-that-were-refused.md) | Correct models that the checks refused | Holds |
 | [869](869-a-checkpoint-of-another-task.md) | A checkpoint of another task | Holds |
 | [870](870-streams-under-a-last-round.md) | Streams under a last round | Holds |
+| [871](871-revoked-state-after-a-flower-restart.md) | Revoked optimizer state after a Flower restart | Holds |
+| [872](872-a-new-task-ended-running-trainers.md) | A new task ended the running trainers | Holds |
+| [874](874-wrong-training-that-stays-accepted.md) | Wrong training that stays accepted | Holds |

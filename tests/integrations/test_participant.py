@@ -15,6 +15,7 @@ from fedvault.integrations.updates import RepeatedUpdateError
 from fedvault.remote.certification import UPLOAD_STAGE
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.task_support import create_task
 from tests.support.deferred_timeouts import defer_timeouts
 from tests.support.interrupted_submissions import CrashError
 
@@ -266,3 +267,25 @@ def test_timeout_also_limits_a_report_of_metrics(cluster):
     ):
         participant.report_metrics(0, {"loss": 1.0}, 8)
     assert report_metrics.call_args.kwargs == {"timeout": 3}
+
+
+def test_state_of_unknown_age_is_cleared_after_the_homes_last_update_was_revoked(create_cluster):
+    cluster = create_cluster()
+    client = cluster.get_client(MEMBER)
+    parent = client.get_model(timeout=TIMEOUT)
+    client.submit_update(cluster.create_update(MEMBER, 1, parent), parent=parent, timeout=TIMEOUT)
+    client.revoke_update(1, reason="bad data", timeout=TIMEOUT)
+    submit_other_updates(cluster, parent)
+    for member in cluster.members[:2]:
+        with closing(Participant(cluster.get_home(member), timeout=TIMEOUT)) as participant:
+            participant.join(2)
+            assert participant.needs_state_reset(0) == (member == MEMBER)
+
+
+def test_running_member_reports_metrics_after_it_has_joined_a_second_task(create_cluster):
+    cluster = create_cluster()
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
+        participant.join()
+        create_task(cluster, "second")
+        participant.report_metrics(0, {"loss": 1.0}, 8)
+    assert [item.metrics for item in cluster.get_client().list_metrics()] == [{"loss": 1.0}]

@@ -12,6 +12,8 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import CARD_FILE, save_adapter
@@ -21,6 +23,7 @@ from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, Unav
 from fedvault.formats.plans import Plan, parse_plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.spec import AdapterSpec
+from fedvault.home.training_log import TrainingLog
 from fedvault.integrations.deadlines import Deadline, RoundTime
 from fedvault.integrations.updates import (
     RepeatedUpdateError,
@@ -91,8 +94,10 @@ class Participant:
         return self._client.home.genesis.get_definition(self._retry(self._read_head).config).spec
 
     def read_plan(self) -> Plan:
-        """Return the task's latest plan, without waiting for a round."""
-        return parse_plan(self._retry(self._read_head).config.task.plan)
+        """Return the latest plan with the current round's hyperparameters, without waiting for a round."""
+        head = self._retry(self._read_head)
+        plan, round_plan = (parse_plan(config.task.plan) for config in (head.config, head.round_config))
+        return replace(plan, hyperparameters=round_plan.hyperparameters)
 
     def join(self, min_round: int = 1) -> Model:
         """Return the model to train from, after completing the round that an earlier process trained for.
@@ -102,6 +107,8 @@ class Participant:
         """
         if self._parent is None:
             self._retry(lambda timeout: self._client.check_task_named(timeout=timeout))
+            # A task that is created later does not make this run's task ambiguous.
+            self._client.session.is_task_named = True
         while True:
             model = self._retry(partial(self._client.wait_for_parent, min_round))
             self._remove_update_of_other_parent(model)
@@ -143,7 +150,7 @@ class Participant:
             _logger.warning("not reporting the non-finite metrics %s of model %d", metrics, round_number)
             return
         try:
-            timeout = min(_REPORT_TIMEOUT_SECONDS, self._timeout or math.inf)
+            timeout = self._limit_timeout(_REPORT_TIMEOUT_SECONDS)
             self._client.report_metrics(round_number, metrics, example_count, timeout=timeout)
         except (RefusedError, UnavailableError) as error:
             # After a restart, the report of the earlier process stands.
@@ -184,6 +191,11 @@ class Participant:
         for rollback in reversed(parent.ancestry.rollbacks):
             if rollback.ended_round >= trained_round:
                 return f"a rollback in round {rollback.ended_round} restored model {rollback.restored_round}"
+        if not trained_round:
+            # The script may have stored the state itself, also in another task.
+            if self._client.session.ledger.head.state.all_rollbacks:
+                return "the consortium has had a rollback"
+            trained_round = TrainingLog(self._client.home, self._client.task).read_saved_round() or 0
         is_input = any(item.member == self._client.home.name for item in parent.manifest.inputs)
         if trained_round and not (is_input and parent.round_number == trained_round):
             # The member may have no update in that round.
@@ -195,11 +207,16 @@ class Participant:
                     return f"the update of round {trained_round} was revoked"
         return None
 
+    def _limit_timeout(self, seconds: float) -> float:
+        return seconds if self._timeout is None else min(seconds, self._timeout)
+
     def _read_head(self, timeout: float) -> Head:
         return self._client.run(self._client.session.ledger.read_barrier(), timeout)
 
     def _read_round_time(self, round_number: int) -> RoundTime:
-        seconds_left = self._client.get_time_left(round_number, timeout=_POLL_TIMEOUT_SECONDS)
+        seconds_left = self._client.get_time_left(
+            round_number, timeout=self._limit_timeout(_POLL_TIMEOUT_SECONDS)
+        )
         return RoundTime(seconds_left, self._client.session.ledger.head.round_config.rounds.deadline_seconds)
 
     def _compute_start_tensors(self, model: Model) -> Tensors:
@@ -221,7 +238,7 @@ class Participant:
         return add_momentum(model.tensors, previous.tensors, model.plan.momentum)
 
     def _read_parent_of_model(self, model: Model) -> Model:
-        timeout = min(MOMENTUM_TIMEOUT_SECONDS, self._timeout or math.inf)
+        timeout = self._limit_timeout(MOMENTUM_TIMEOUT_SECONDS)
         round_number = self._client.get_round(model.round_number, timeout=timeout).parent_round
         return self._client.get_model(round_number, timeout=timeout)
 
