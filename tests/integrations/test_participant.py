@@ -269,12 +269,18 @@ def test_timeout_also_limits_a_report_of_metrics(cluster):
     assert report_metrics.call_args.kwargs == {"timeout": 3}
 
 
-def test_state_of_unknown_age_is_cleared_after_the_homes_last_update_was_revoked(create_cluster):
+@pytest.mark.parametrize("is_killed_in_submission", [False, True])
+def test_state_of_unknown_age_is_cleared_after_the_homes_last_update_was_revoked(
+    create_cluster, is_killed_in_submission
+):
     cluster = create_cluster()
     client = cluster.get_client(MEMBER)
     parent = client.get_model(timeout=TIMEOUT)
     client.submit_update(cluster.create_update(MEMBER, 1, parent), parent=parent, timeout=TIMEOUT)
     client.revoke_update(1, reason="bad data", timeout=TIMEOUT)
+    if is_killed_in_submission:
+        cluster.delete_from_home(MEMBER, "training")
+        (cluster.get_home(MEMBER) / PENDING_DIRECTORY_NAME / "round-1").mkdir(parents=True)
     submit_other_updates(cluster, parent)
     for member in cluster.members[:2]:
         with closing(Participant(cluster.get_home(member), timeout=TIMEOUT)) as participant:

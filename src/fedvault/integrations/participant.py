@@ -81,6 +81,7 @@ class Participant:
         self._pending_directory = self._client.home.directory / f"{PENDING_DIRECTORY_NAME}{suffix}"
         self._parent: Model | None = None
         self._replay_counts = Counter[int]()
+        self._earlier_round = 0
         self.start_tensors: Tensors = {}
         self.deadline = Deadline(self._read_round_time)
 
@@ -109,6 +110,9 @@ class Participant:
             self._retry(lambda timeout: self._client.check_task_named(timeout=timeout))
             # A task that is created later does not make this run's task ambiguous.
             self._client.session.is_task_named = True
+            # An earlier process can have been killed after its update was saved, and before it noted that.
+            saved_round = TrainingLog(self._client.home, self._client.task).read_saved_round() or 0
+            self._earlier_round = max([saved_round, *self._list_pending_paths().values()])
         while True:
             model = self._retry(partial(self._client.wait_for_parent, min_round))
             self._remove_update_of_other_parent(model)
@@ -195,7 +199,7 @@ class Participant:
             # The script may have stored the state itself, also in another task.
             if self._client.session.ledger.head.state.all_rollbacks:
                 return "the consortium has had a rollback"
-            trained_round = TrainingLog(self._client.home, self._client.task).read_saved_round() or 0
+            trained_round = self._earlier_round
         is_input = any(item.member == self._client.home.name for item in parent.manifest.inputs)
         if trained_round and not (is_input and parent.round_number == trained_round):
             # The member may have no update in that round.
@@ -253,11 +257,15 @@ class Participant:
                 _logger.warning("round %d: discarding an update from another parent", parent.next_round)
                 shutil.rmtree(path)
 
+    def _list_pending_paths(self) -> dict[Path, int]:
+        """Return their rounds. Include the temporary directories, `.round-N.*.tmp`, of killed processes."""
+        paths = self._pending_directory.glob("*round-*")
+        numbers = {path: path.name.partition("round-")[2].partition(".")[0] for path in paths}
+        return {path: int(number) for path, number in numbers.items() if number.isdecimal()}
+
     def _remove_pending_updates(self, next_round: float) -> None:
-        """Also remove the temporary directories, `.round-N.*.tmp`, of processes that were killed."""
-        for path in self._pending_directory.glob("*round-*"):
-            number = path.name.partition("round-")[2].partition(".")[0]
-            if number.isdecimal() and int(number) < next_round:
+        for path, number in self._list_pending_paths().items():
+            if number < next_round:
                 shutil.rmtree(path, ignore_errors=True)
 
     def _submit_pending_update(self, parent: Model) -> None:
