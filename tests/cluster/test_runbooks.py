@@ -194,6 +194,7 @@ def test_member_joins(cluster):
         cluster.add_processes(
             *list_processes(read_head(cluster).config.members_by_name["north"], is_aggregator=False)
         )
+        runbook.run("validator init", {"DIR": cluster.get_data_directory("north-validator")}, home="north")
         cluster.start()
         runbook.run("keys sync", home="auditor-0")
         wait_until(lambda: runbook.run("doctor", home="north", expected_status=None)["ok"])

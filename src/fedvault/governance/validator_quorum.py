@@ -13,7 +13,7 @@ from fedvault.ledger.governance_changes import apply_changes
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.validators import RETRY_SECONDS
-from fedvault.runtime.tasks import start_tasks
+from fedvault.runtime.tasks import set_stage, start_tasks
 
 ANSWER_TIMEOUT_SECONDS = 8.0
 
@@ -46,6 +46,7 @@ async def check_validator_quorum(ledger: LedgerClient, head: Head, changes: Sequ
     }
     count = len(config.validators)
     tolerated_count = count - compute_quorum(count)
+    set_stage("checking that a quorum of the validators after this proposal is running")
     async with start_tasks(
         *(_wait_for_vote_log(ledger.validators.pool, item) for item in endpoints.values())
     ) as tasks:
