@@ -236,3 +236,14 @@ def test_every_read_error_needs_a_repair_unless_the_process_caused_it(
 def test_bucket_that_cannot_be_listed_counts_as_empty(files):
     files.get_path(KEY).parent.touch()
     assert files.list_bucket(KEY.bucket) == {}
+
+
+def test_file_that_cannot_leave_the_trash_stays_there(files, monkeypatch):
+    write_shard(files)
+    files.move_to_trash(KEY)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "rename", lambda *arguments: raise_error(errno.EROFS))
+        files.restore_trash()
+    assert list_files(files) == []
+    files.restore_trash()
+    assert list_files(files) == [files.get_path(KEY)]

@@ -383,13 +383,14 @@ class ShardFiles:
         return [key for path in paths if (key := ShardKey.from_file_name(path.name))]
 
     def restore_trash(self) -> None:
-        """Move each file of the trash back, unless a file has taken its path."""
+        """Move each file of the trash back, unless a file has taken its path or the disk refuses."""
         buckets = set()
         for source in _list_directory(self.trash_directory):
             if (key := ShardKey.from_file_name(source.name)) and not (path := self.get_path(key)).exists():
-                self._create_directory(path.parent)
-                os.rename(source, path)
-                buckets.add(path.parent)
+                with _log_failure("restore", source):
+                    self._create_directory(path.parent)
+                    os.rename(source, path)
+                    buckets.add(path.parent)
         for bucket in buckets:
             sync_directory(bucket)
 
