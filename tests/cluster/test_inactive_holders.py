@@ -84,6 +84,8 @@ def test_draining_node_restores_a_shard_that_cannot_move(create_cluster):
     cluster.run_round()
     name = cluster.list_names("storage")[0]
     set_node_states(cluster, [name], "draining")
+    # Each node reports only once it has the block with that change.
+    assert get_storage_status(cluster).repair.blocked_shard_count
     path = list_shard_files(cluster, name)[-1]
     expected = path.read_bytes()
     path.unlink()
