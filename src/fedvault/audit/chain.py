@@ -1,5 +1,6 @@
 """Offline execution of committed blocks with the validators' own rules."""
 
+import errno
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
@@ -73,6 +74,12 @@ def verify_opening(opening: Opening, task: str = DEFAULT_TASK) -> None:
         )
 
 
+def _convert_database_error(error: sqlite3.OperationalError) -> OSError:
+    """A FedvaultError during a block's execution would be reported as a failed check."""
+    number = errno.ENOSPC if error.sqlite_errorcode == sqlite3.SQLITE_FULL else errno.EIO
+    return OSError(number, f"cannot use the audit's temporary database in TMPDIR: {error}")
+
+
 class ChainReplay:
     """The ledger from a verified `opening` on. The tables are in a temporary database, so memory is bounded.
 
@@ -102,11 +109,17 @@ class ChainReplay:
         self._database.close()
 
     def _read_value(self, key: bytes) -> bytes | None:
-        row = self._database.execute("SELECT value FROM entries WHERE key = ?", (key,)).fetchone()
+        try:
+            row = self._database.execute("SELECT value FROM entries WHERE key = ?", (key,)).fetchone()
+        except sqlite3.OperationalError as error:
+            raise _convert_database_error(error) from error
         return None if row is None else bytes(row[0])
 
     def _store_writes(self, tables: Tables) -> None:
-        self._database.executemany("REPLACE INTO entries VALUES (?, ?)", tables.writes.items())
+        try:
+            self._database.executemany("REPLACE INTO entries VALUES (?, ?)", tables.writes.items())
+        except sqlite3.OperationalError as error:
+            raise _convert_database_error(error) from error
 
     def iterate_events(self, block: Block) -> Iterator[EventReport]:
         """Yield the events of `block`, which has been applied. A proposal counts once it is executed."""

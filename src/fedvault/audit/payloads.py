@@ -24,7 +24,6 @@ from blake3 import blake3
 from fedvault.adapters.payload import Array, PayloadLayout, allocate_buffer, get_dtype
 from fedvault.aggregation import kernels
 from fedvault.audit.bundle import open_regular_file
-from fedvault.audit.checks import Check, CheckError
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import get_parts
 from fedvault.formats.config import Config
@@ -282,7 +281,5 @@ class Workers:
             results, model_hashes = zip(*slices, strict=True)
         except BrokenExecutor as error:
             raise create_lost_worker_error() from error
-        except OSError as error:
-            raise CheckError(Check.FINGERPRINTS, f"cannot read a payload: {error}") from error
         merged = map(_merge_slices, computation.files, zip(*results, strict=True))
         return list(merged), combine_slice_hashes(shape, model_hashes)

@@ -107,14 +107,19 @@ class RoundReport(msgspec.Struct, frozen=True):
     ancestry: Ancestry | None = None
     is_model_unreadable: bool = False
 
+    @property
+    def has_unverified_exclusion(self) -> bool:
+        return any(item.status in ("attested", "readable") for item in self.excluded)
+
 
 class RoundsReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="rounds"):
     """The result of the audit of consecutive rounds.
 
     `round` and `fingerprint` are those of the last of `rounds`. A mismatch raises CheckError instead.
 
-    `matches` is None if an erasure kept a model from being recomputed. `warnings` has each reason not to rely
-    on the models although no check failed, including what is unknown.
+    `matches` is None if an erasure kept a model from being recomputed, or an exclusion rests only on the
+    aggregators' signatures. `warnings` has each reason not to rely on the models although no check failed,
+    including what is unknown.
     """
 
     task: str

@@ -25,7 +25,7 @@ from fedvault.ledger.ancestry import (
     trace_ancestry,
 )
 from fedvault.ledger.proofs import Verifier, verify_state
-from fedvault.ledger.retractions import find_revocation, verify_revocations
+from fedvault.ledger.retractions import find_revoked_index, is_revocation_final, verify_revocations
 
 REVOCATION_WARNING = "an update was revoked"
 
@@ -114,17 +114,13 @@ def list_warnings(retractions: Retractions | None, ancestries: Iterable[Ancestry
 def _list_revocations(
     ended: EndedRound, entries_by_update: Mapping[tuple[str, bytes], list[RevocationEntry]]
 ) -> list[RevocationReport]:
-    revoked, input_members = [], {entry.member for entry in ended.state.get_input_set()}
+    revoked = []
     for entry in ended.state.updates:
         own = entries_by_update.get((entry.member, entry.fingerprint), [])
-        standing = find_revocation(own, entry.member, entry.fingerprint)
-        is_left_out = entry.member not in input_members
-        # A revocation before the close cannot be annulled.
-        if entry.revoked_index is not None and is_left_out:
-            reason = next((item.reason for item in own if item.ledger_index == entry.revoked_index), "")
-            revoked.append(RevocationReport(entry.member, entry.revoked_index, is_left_out, reason))
-        elif standing:
-            revoked.append(RevocationReport(entry.member, standing.ledger_index, False, standing.reason))
+        if (index := find_revoked_index(own, ended.state, entry)) is not None:
+            reason = next((item.reason for item in own if item.ledger_index == index), "")
+            is_left_out = is_revocation_final(ended.state, entry)
+            revoked.append(RevocationReport(entry.member, index, is_left_out, reason))
     return revoked
 
 
@@ -173,7 +169,9 @@ def create_rounds_report(
         task=proof.task,
         round=reports[-1].round,
         fingerprint=reports[-1].fingerprint,
-        matches=None if any(item.outcome == "erased_input" for item in reports) else True,
+        matches=None
+        if any(item.outcome == "erased_input" or item.has_unverified_exclusion for item in reports)
+        else True,
         warnings=list(dict.fromkeys(warnings)),
         rounds=reports,
         anchor=describe_anchor(genesis, proof.anchor, retractions is not None),

@@ -95,6 +95,8 @@ def _verify_rounds(
 
 
 def _verify_ledger(directory: Path, genesis: Genesis, proof: bundle.BundleProof) -> LedgerReport:
+    if proof.retractions is not None:
+        raise CheckError(Check.FORMAT, "a ledger export has the field `retractions`, expected none")
     record_counts: Counter[str] = Counter()
 
     def read_blocks() -> Iterator[Block]:

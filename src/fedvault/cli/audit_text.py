@@ -45,9 +45,10 @@ def _format_ancestry(ancestry: Ancestry | None) -> Iterator[str]:
         yield from (f"  Warning: {warning}" for warning in ancestry.list_warnings())
 
 
-def _format_round(report: RoundReport) -> Iterator[str]:
+def _format_round(report: RoundReport, task: str) -> Iterator[str]:
+    origin = "the genesis file" if task == DEFAULT_TASK else "the proposal that created the task"
     summary = {
-        "initial_model": "the model matches the genesis file",
+        "initial_model": f"the model matches {origin}",
         "model": f"the {report.rule} of {len(report.inputs)} inputs reproduces the certified model",
         "no_model": f"no model, as {len(report.inputs)} usable inputs are too few",
         "erased_input": "the model cannot be recomputed, as an input is erased",
@@ -130,11 +131,16 @@ def _format_conclusion(report: RoundsReport | RecordReport) -> Iterator[str]:
         last_index = report.anchor.record_count - 1
         yield f"Revocations, rollbacks and disputes are shown up to ledger index {last_index}."
     rounds = report.rounds if isinstance(report, RoundsReport) else []
-    verdict = "All checks passed"
-    if numbers := [item.round for item in rounds if any(erasure.unverified for erasure in item.erased)]:
-        verdict = (
-            f"Erasures leave round(s) {_format_ranges(numbers)} partly unverified. The other checks passed"
-        )
+    unverified = {
+        "Erasures": [item.round for item in rounds if any(erasure.unverified for erasure in item.erased)],
+        "Exclusions": [item.round for item in rounds if item.has_unverified_exclusion],
+    }
+    remarks = "".join(
+        f"{cause} leave round(s) {_format_ranges(numbers)} partly unverified. "
+        for cause, numbers in unverified.items()
+        if numbers
+    )
+    verdict = f"{remarks}The other checks passed" if remarks else "All checks passed"
     yield f"{verdict}, but {' and '.join(report.warnings)}." if report.warnings else f"{verdict}."
 
 
@@ -144,7 +150,7 @@ def format_report(report: Report) -> Iterator[str]:
             if report.task != DEFAULT_TASK:
                 yield f"Task {report.task}"
             for item in report.rounds:
-                yield from _format_round(item)
+                yield from _format_round(item, report.task)
         case LedgerReport():
             yield from _format_ledger(report)
         case RecordReport():

@@ -1,9 +1,12 @@
 """Reads of rounds, evidence and the log. Each reflects everything committed before the call."""
 
+import asyncio
+import math
 from collections.abc import AsyncIterator
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
+from statistics import median
 
 from fedvault.audit.record_descriptions import EXECUTION_REMARK, describe_record
 from fedvault.client import results
@@ -25,10 +28,15 @@ from fedvault.formats.round_records import ModelRecord, TimedCloseRecord
 from fedvault.formats.state import EvidenceEntry, RevocationEntry, RevocationLink, RoundState, State
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.proofs import Verifier
-from fedvault.ledger.retractions import find_erasures, find_rollback_index, verify_revocations
+from fedvault.ledger.retractions import (
+    find_erasures,
+    find_revoked_index,
+    find_rollback_index,
+    verify_revocations,
+)
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient, fetch_verified
 from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS
-from fedvault.runtime.tasks import wait_at_most
+from fedvault.runtime.tasks import start_tasks, wait_at_most
 
 STATUS_TIMEOUT_SECONDS = 1.0
 HEAD_TIMEOUT_SECONDS = 5.0
@@ -96,17 +104,21 @@ async def iterate_child_rounds(
 
 
 async def _get_deadline(ledger: LedgerClient, round_number: int) -> float | None:
-    for endpoint in ledger.validators.endpoints[: ledger.validators.honest_count]:
-        with suppress(FedvaultError):
-            pool = ledger.validators.pool
-            status: requests.Status = await pool.call(
-                endpoint,
-                requests.GetStatus(task=ledger.task),
-                requests.Status,
-                timeout=STATUS_TIMEOUT_SECONDS,
-            )
-            if status.round_number == round_number and status.deadline_at is not None:
-                return status.deadline_at
+    """Return the median of 2f + 1 validators' deadlines, which lies between those of two correct ones."""
+    validators, request, deadlines = ledger.validators, requests.GetStatus(task=ledger.task), list[float]()
+    calls = (
+        validators.pool.call(endpoint, request, requests.Status, timeout=STATUS_TIMEOUT_SECONDS)
+        for endpoint in validators.endpoints
+    )
+    async with start_tasks(*calls) as tasks:
+        for reply in asyncio.as_completed(tasks):
+            with suppress(FedvaultError):
+                status: requests.Status = await reply
+                deadline = status.deadline_at
+                if status.round_number == round_number and deadline is not None and math.isfinite(deadline):
+                    deadlines.append(deadline)
+            if len(deadlines) == 2 * validators.honest_count - 1:
+                return median(deadlines)
     return None
 
 
@@ -114,6 +126,21 @@ async def fetch_close_time(ledger: LedgerClient, state: RoundState) -> float | N
     """Return the round's Unix time; None without a close record, and in version 1."""
     record = None if state.close_index is None else (await ledger.get_record(state.close_index)).record
     return record.time_ms / 1000 if isinstance(record, TimedCloseRecord) else None
+
+
+async def add_retractions(
+    ledger: LedgerClient, head: Head, state: RoundState, updates: list[results.RoundUpdate]
+) -> list[results.RoundUpdate]:
+    """The row of an ended round lacks each revocation and annulment that named another certificate."""
+    if head.config.version == 1 or not updates:
+        return updates
+    entries = await fetch_revocations(ledger, head.state, state.updates[0].ledger_index)
+    erased = {member: item.ledger_index for member, item in find_erasures(entries, state.round_id).items()}
+    revoked = {entry.member: find_revoked_index(entries, state, entry) for entry in state.updates}
+    return [
+        replace(item, revoked_index=revoked[item.member], erased_index=erased.get(item.member))
+        for item in updates
+    ]
 
 
 async def get_round(
@@ -135,11 +162,9 @@ async def get_round(
         closed_at=await fetch_close_time(ledger, state),
     )
     if state.end_index is not None:
-        erasures = await fetch_erasures(ledger, head.state, state.round_id, state.end_index)
-        indexes = {member: entry.ledger_index for member, entry in erasures.items()}
         result = replace(
             result,
-            updates=[replace(item, erased_index=indexes.get(item.member)) for item in result.updates],
+            updates=await add_retractions(ledger, head, state, result.updates),
             audits=await list_audits(ledger, head, state.task, range(state.number, state.number + 1)),
         )
     if result.model:

@@ -1,7 +1,7 @@
 """A member's revocation of its own update."""
 
 from fedvault.client import results
-from fedvault.client.ledger_reads import fetch_revocations, get_round_state
+from fedvault.client.ledger_reads import fetch_revocations
 from fedvault.client.session import Session
 from fedvault.client.signing_keys import check_member_home, load_submit_key
 from fedvault.client.task_selection import check_task_named
@@ -37,12 +37,10 @@ async def _revoke_certificate(session: Session, round_number: int, reason: str) 
     head = await session.ledger.read_barrier()
     # The record of an earlier revocation may be a proposal's last approval, which by itself proves nothing.
     earlier = await fetch_revocations(session.ledger, head.state, located.proof.ledger_index)
-    if find_revocation_index(earlier, member, statement.fingerprint) is not None:
-        entry = (await get_round_state(session.ledger, head, round_number)).find_update(member)
-        if entry and entry.revoked_index is not None:
-            return results.Revocation(round_number, member, entry.revoked_index, statement.task)
-    annulled = ("annulment", statement.round_id, member)
-    annulments = [item for item in earlier if (item.kind, item.round_id, item.member) == annulled]
+    if (ledger_index := find_revocation_index(earlier, member, statement.fingerprint)) is not None:
+        return results.Revocation(round_number, member, ledger_index, statement.task)
+    annulled = ("annulment", member, statement.fingerprint)
+    annulments = [item for item in earlier if (item.kind, item.member, item.fingerprint) == annulled]
     prefix = get_annulment_prefix(annulments[0].ledger_index) if annulments else ""
     reason = shorten_text(prefix + reason, MAX_REASON_BYTES)
     revocation = Revocation(statement.round_id, member, statement.fingerprint, reason)

@@ -8,7 +8,14 @@ from fedvault.errors import IntegrityError
 from fedvault.formats.encoding import Tag, compute_digest, shorten_text
 from fedvault.formats.round_ids import RoundId
 from fedvault.formats.round_records import Revocation
-from fedvault.formats.state import RetractionKind, RevocationEntry, RevocationLink, RollbackEntry
+from fedvault.formats.state import (
+    RetractionKind,
+    RevocationEntry,
+    RevocationLink,
+    RollbackEntry,
+    RoundState,
+    UpdateEntry,
+)
 from fedvault.ledger.tables import Table, Tables, build_key
 
 # An export has every later entry, and one member can revoke all its updates.
@@ -79,6 +86,24 @@ def find_revocation(
 def find_revocation_index(entries: Iterable[RevocationEntry], member: str, fingerprint: bytes) -> int | None:
     entry = find_revocation(entries, member, fingerprint)
     return entry.ledger_index if entry else None
+
+
+def is_revocation_final(round_state: RoundState, entry: UpdateEntry) -> bool:
+    """Return whether `entry` was revoked while its round was open. No annulment changes that round."""
+    last_index = round_state.close_index or round_state.end_index
+    return entry.revoked_index is not None and (last_index is None or entry.revoked_index <= last_index)
+
+
+def find_revoked_index(
+    entries: Iterable[RevocationEntry], round_state: RoundState, entry: UpdateEntry
+) -> int | None:
+    """Return the ledger index of the revocation that applies to a round's `entry`, whichever round it named.
+
+    `entries` is newest first, and has those since the certificate.
+    """
+    if is_revocation_final(round_state, entry):
+        return entry.revoked_index
+    return find_revocation_index(entries, entry.member, entry.fingerprint)
 
 
 def find_erasures(entries: Iterable[RevocationEntry], round_id: RoundId) -> dict[str, RevocationEntry]:

@@ -10,7 +10,7 @@ from fedvault.formats.governance import AnnulRevocation, EraseUpdate
 from fedvault.formats.round_ids import RoundId, build_round_id
 from fedvault.formats.round_records import Revocation, RevocationRecord
 from fedvault.formats.state import BlobEntry, FingerprintEntry, RetractionKind, RoundState, UpdateEntry
-from fedvault.ledger.retractions import append_revocation, get_annulment_prefix
+from fedvault.ledger.retractions import append_revocation, get_annulment_prefix, is_revocation_final
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Transition
 
@@ -38,10 +38,36 @@ def _put_revoked_index(
     transition.put_round(replace(round_state, updates=updates))
 
 
+def _build_usage_key(revocation: Revocation) -> bytes:
+    return build_key(Table.FINGERPRINT, revocation.fingerprint, revocation.member)
+
+
+def _build_annulment_key(revocation: Revocation) -> bytes:
+    return build_key(Table.UNIQUE, 0, f"annulment/{revocation.member}/{revocation.fingerprint.hex()}")
+
+
 def _mark_fingerprint(transition: Transition, revocation: Revocation, *, is_revoked: bool) -> None:
-    key = build_key(Table.FINGERPRINT, revocation.fingerprint, revocation.member)
-    if usage := transition.tables.get(key, FingerprintEntry):
+    if usage := transition.tables.get(key := _build_usage_key(revocation), FingerprintEntry):
         transition.tables.put(key, replace(usage, is_revoked=is_revoked))
+
+
+def _find_current_round(transition: Transition, revocation: Revocation) -> RoundState | None:
+    """Return the current round that has certified the update, which need not be the one that is named."""
+    for current in transition.state.current_rounds.values():
+        if (entry := current.find_update(revocation.member)) and entry.fingerprint == revocation.fingerprint:
+            return current
+    return None
+
+
+def _is_mark_annulled(transition: Transition, round_state: RoundState, revocation: Revocation) -> bool:
+    """Return whether the `revoked_index` in an ended round's row has been annulled through another round."""
+    usage = transition.tables.get(_build_usage_key(revocation), FingerprintEntry)
+    return (
+        transition.config.version > 2
+        and round_state.end_index is not None
+        and not is_revocation_final(round_state, _get_update(round_state, revocation))
+        and not (usage and usage.is_revoked)
+    )
 
 
 def revoke_update(
@@ -61,9 +87,9 @@ def revoke_update(
     if round_state is None and not transition.has_history:
         return
     entry = _get_update(round_state, revocation)
-    if entry.revoked_index is not None:
-        raise DuplicateRecordError(entry.revoked_index)
     assert round_state
+    if entry.revoked_index is not None and not _is_mark_annulled(transition, round_state, revocation):
+        raise DuplicateRecordError(entry.revoked_index)
     _put_revoked_index(transition, round_state, entry, transition.ledger_index)
     _mark_fingerprint(transition, revocation, is_revoked=True)
 
@@ -74,8 +100,10 @@ def apply_revocation(transition: Transition, record: RevocationRecord) -> None:
     transition.check_signature(
         [member.submit_key, member.admin_key], Tag.REVOCATION, revocation, record.signature
     )
-    key = build_key(Table.UNIQUE, revocation.round_id, f"annulment/{member.name}")
-    index = transition.tables.get(key, int)
+    # Version 2 recorded an annulment only for the round that it named.
+    round_key = build_key(Table.UNIQUE, revocation.round_id, f"annulment/{member.name}")
+    tables = transition.tables
+    index = tables.get(_build_annulment_key(revocation), int) or tables.get(round_key, int)
     if index is not None and not revocation.reason.startswith(get_annulment_prefix(index)):
         raise RefusedError(
             f"the revocation was signed before the annulment at ledger index {index}", "replay"
@@ -105,22 +133,39 @@ def check_no_later_copy(transition: Transition, revocation: Revocation, proposal
 
 
 def annul_revocation(transition: Transition, change: AnnulRevocation, reason: str) -> None:
-    """A revocation before the close stays, because the round's input set follows from it."""
+    """A revocation before the close stays, because the round's input set follows from it.
+
+    From version 3 on, the checks apply to the update's latest certificate, as only that can be an input.
+    """
     round_id = build_round_id(change.task, change.round_number)
     revocation = Revocation(round_id, change.member, change.fingerprint, reason)
+    usage = transition.tables.get(_build_usage_key(revocation), FingerprintEntry)
     _extend_chain(transition, revocation, "annulment")
     _mark_fingerprint(transition, revocation, is_revoked=False)
     transition.put_unique(round_id, f"annulment/{change.member}")
-    if (round_state := transition.find_round(round_id)) is None and not transition.has_history:
+    round_state, is_update_revoked = transition.find_round(round_id), False
+    if transition.config.version > 2:
+        transition.tables.put(_build_annulment_key(revocation), transition.ledger_index)
+        if not transition.has_history:
+            if current := _find_current_round(transition, revocation):
+                _put_revoked_index(transition, current, _get_update(current, revocation), None)
+            return
+        _get_update(round_state, revocation)
+        assert usage
+        round_state, is_update_revoked = transition.find_round(usage.round_id), usage.is_revoked
+    if round_state is None and not transition.has_history:
         return
     entry, subject = _get_update(round_state, revocation), f"the update of {change.member!r}"
-    if entry.revoked_index is None:
-        raise RefusedError(f"{subject} in round {round_id} is not revoked", "not_found")
     assert round_state
+    if entry.revoked_index is None and not is_update_revoked:
+        raise RefusedError(f"{subject} in round {round_id} is not revoked", "not_found")
     if entry not in round_state.get_input_set():
-        raise RefusedError(f"{subject} was revoked before round {round_id} closed, which is final")
-    if (blob := find_blob(transition, round_id, change.member)) and blob.is_erased:
-        raise RefusedError(f"{subject} in round {round_id} is erased, which is final", "erased")
+        raise RefusedError(
+            f"{subject} was revoked before round {round_state.round_id} closed, which is final"
+        )
+    for certified_round in (round_id, round_state.round_id):
+        if (blob := find_blob(transition, certified_round, change.member)) and blob.is_erased:
+            raise RefusedError(f"{subject} in round {certified_round} is erased, which is final", "erased")
     _put_revoked_index(transition, round_state, entry, None)
 
 

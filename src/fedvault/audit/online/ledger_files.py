@@ -12,7 +12,7 @@ from fedvault.audit.chain import EndedRound
 from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.verify import derive_rounds
 from fedvault.client import ledger_reads
-from fedvault.errors import IntegrityError, InvalidInputError
+from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import Anchor, Header, MerklePath, RecordProof
@@ -129,8 +129,13 @@ def write_round_ledger(
     if last_round < first_round:
         raise InvalidInputError(f"last_round={last_round} is before first_round={first_round}")
     genesis, head = cluster.genesis, cluster.get_head_after(last_round)
-    opening = cluster.fetch_opening(head, first_round)
     last_height = cluster.get_round_state(head, last_round + 1).open_height
+    if cluster.get_round_state(head, first_round).open_height == last_height:
+        raise RefusedError(
+            f"round {first_round} has nothing to audit: one proposal created and finished its task",
+            "not_found",
+        )
+    opening = cluster.fetch_opening(head, first_round)
     last = write_blocks(cluster, directory, opening.header.height + 1, last_height)
     if last is None:
         raise IntegrityError(f"the validators name no block for round {first_round}")

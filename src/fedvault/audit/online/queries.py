@@ -1,16 +1,19 @@
 """Questions after an incident: which models an update reached, and what a member's submit keys signed."""
 
+from bisect import bisect_left
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import closing
 from functools import partial
 
-from fedvault.audit.chain import ChainReplay, verify_opening
+from fedvault.audit.bundle import Opening
+from fedvault.audit.chain import ChainReplay, create_genesis_opening, verify_opening
 from fedvault.audit.online.ledger_files import fetch_round_end
 from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.records import list_submit_signatures
 from fedvault.audit.reports import ImpactReport, SignatureReport
 from fedvault.client.api import Client
 from fedvault.client.blob_reads import read_model
+from fedvault.client.round_times import select_records
 from fedvault.client.tasks import list_task_heads
 from fedvault.client.upgraded_updates import find_upgraded_copy
 from fedvault.errors import RefusedError
@@ -21,6 +24,7 @@ from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import Manifest, StoredModel
+from fedvault.ledger.config_rules import check_name
 from fedvault.remote import blob_lookup
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.shards.fingerprints import compute_fingerprint
@@ -108,6 +112,7 @@ def _find_rollback_target(
 
 def compute_impact(cluster: LiveCluster, round_number: int, member: str) -> ImpactReport:
     """List every certified model that descends from the update, in any task, as of the call."""
+    check_name(member, "the member of an update")
     head, entry = cluster.run(blob_lookup.locate_blob(cluster.ledger, round_number, member))
     update_fingerprints, unchecked = {entry.fingerprint}, set[str]()
     try:
@@ -156,15 +161,38 @@ def _list_block_signatures(
                 )
 
 
-def list_signatures(cluster: LiveCluster, member: str, first_round: int = 0) -> list[SignatureReport]:
-    """List what any submit key of `member` signed in any task, in the records since `first_round` opened."""
+def _fetch_opening_before(cluster: LiveCluster, head: Head, height: int) -> Opening:
+    """Return the last opening below `height` in the task of `head`, or else that of the genesis."""
+    rounds = range(head.state.last_opened_round + 1)
+    count = bisect_left(rounds, height, key=lambda number: cluster.get_round_state(head, number).open_height)
+    # A task without a model 0 may have ended in the block that created it.
+    if count == 0 or head.state.round.parent is None:
+        return create_genesis_opening(cluster.genesis)
+    opening = cluster.fetch_opening(head, count - 1)
+    verify_opening(opening, head.state.task)
+    return opening
+
+
+def list_signatures(
+    cluster: LiveCluster, member: str, first_round: int = 0, since: float | None = None
+) -> list[SignatureReport]:
+    """List what any submit key of `member` signed in any task.
+
+    The list starts at the record that opened `first_round`, unless that is 0, and omits only records that
+    are known to precede the Unix time `since`.
+    """
+    first_index = 0 if since is None else cluster.run(select_records(cluster.ledger, since, None)).start
     head = cluster.run(cluster.ledger.read_barrier())
     if member not in head.config.members_by_name:
         raise RefusedError(f"{member!r} is not a member", "not_found")
-    if cluster.get_round_state(head, first_round).open_height == head.header.height:
+    if first_round:
+        if (end_index := cluster.get_round_state(head, first_round - 1).end_index) is None:
+            raise RefusedError(f"round {first_round} has not opened", "not_found")
+        first_index = max(first_index, end_index)
+    if first_index >= head.state.record_count:
         return []
-    opening = cluster.fetch_opening(head, first_round)
-    verify_opening(opening, head.state.task)
+    height = cluster.run(cluster.ledger.get_record(first_index)).header.height
+    opening = _fetch_opening_before(cluster, head, height)
     reports: list[SignatureReport] = []
     versions: list[Member] = []
     # Executing the blocks yields every key that the member had.
@@ -177,4 +205,4 @@ def list_signatures(cluster: LiveCluster, member: str, first_round: int = 0) -> 
                     if (version := config.members_by_name.get(member)) and [version] != versions[-1:]:
                         versions.append(version)
                 reports += _list_block_signatures(cluster.genesis.consortium_id, block, member, versions)
-    return reports
+    return [item for item in reports if item.ledger_index >= first_index]

@@ -379,16 +379,11 @@ def signatures(member: str, first_round: int, since: float | None, home: Path, t
     import msgspec
 
     from fedvault.audit.online.queries import list_signatures
-    from fedvault.client.round_times import select_rounds
     from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id
     from fedvault.home.signing_log import read_reserved_fingerprint
 
     with _connect(home, timeout, "Reading blocks") as cluster:
-        if since is not None:
-            first_since = cluster.run(select_rounds(cluster.ledger, since, None))
-            last_round = cluster.ledger.head.state.last_opened_round
-            first_round = max(first_round, min(first_since.start, first_since.stop, last_round))
-        entries = msgspec.to_builtins(list_signatures(cluster, member, first_round))
+        entries = msgspec.to_builtins(list_signatures(cluster, member, first_round, since))
     own_home = cluster.session.home
     for entry in entries:
         # A home logs only the updates that it signs. A restored home lacks some rounds.
