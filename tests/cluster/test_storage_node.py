@@ -15,7 +15,7 @@ from fedvault.formats.storage_requests import ChallengeShard, StoreRepairedShard
 from fedvault.ledger.authorization import check_receipt
 from fedvault.runtime.loop import DURABILITY_EXIT_STATUS
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
-from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.support.crafted_blobs import (
     NODE,
     SENDER,
@@ -109,6 +109,9 @@ def test_inconsistent_blob_is_reported_and_never_rebuilt(cluster):
     set_node_states(cluster, [lost], "lost")
     (invalid,) = wait_until(lambda: get_storage_status(cluster).invalid_blobs, interval=0.2)
     assert (invalid.round, invalid.member) == (1, SENDER)
+    assert invalid.reporters and set(invalid.reporters) <= set(cluster.members)
+    text = run_cli("storage", "status", "--home", cluster.get_home(), expected_status=None).stdout
+    assert "Invalid encoding, not repairable, according to member-" in text
     assert sum(len(list_round_files(cluster, name)) for name in cluster.list_names("storage")) == 5
 
 

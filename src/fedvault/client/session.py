@@ -25,6 +25,7 @@ from fedvault.remote.shard_reader import ShardReader
 from fedvault.remote.shard_writer import rank_upload_nodes
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.buffers import BufferPool
+from fedvault.runtime.host_resources import omit_memory_from_core_dumps
 from fedvault.runtime.tasks import gather_all, start_background_task
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.link_limit import TrafficClass
@@ -76,6 +77,7 @@ class Session:
     """
 
     def __init__(self, home: Home, task: str | None = DEFAULT_TASK) -> None:
+        omit_memory_from_core_dumps()
         self.is_task_named = task is not None
         # Whether the member is in a task that the config's `past_participants` may lack; None until queried.
         self.has_version_2_tasks: bool | None = None

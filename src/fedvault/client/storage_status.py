@@ -1,7 +1,7 @@
 """The health of the store, from the nodes' reports and the validators' counts of blobs."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
 from itertools import islice
@@ -71,15 +71,18 @@ class RepairStatus(msgspec.Struct, frozen=True):
 
 
 class InvalidBlob(msgspec.Struct, frozen=True, order=True, omit_defaults=True):
+    """A blob that contradicts its own shard root, if the nodes of the members `reporters` do not lie."""
+
     round: int
     member: str
     task: str = DEFAULT_TASK
+    reporters: tuple[str, ...] = ()
 
 
 class StorageStatus(msgspec.Struct, frozen=True):
     """The health of the whole store.
 
-    `degraded_count` includes `unreadable_count`. `invalid_blobs` contradict their own shard root.
+    `degraded_count` includes `unreadable_count`.
     """
 
     blob_count: int
@@ -174,6 +177,17 @@ def _create_node_status(
     )
 
 
+def list_invalid_blobs(config: Config, reports: Mapping[int, storage.NodeReport]) -> list[InvalidBlob]:
+    node_ids = defaultdict(list)
+    for node_id, report in reports.items():
+        for name in report.invalid:
+            node_ids[name.round_number, name.member, name.task].append(node_id)
+    return [
+        InvalidBlob(*key, tuple(sorted(count_by_owner(config, items))))
+        for key, items in sorted(node_ids.items())
+    ]
+
+
 async def get_storage_status(session: Session) -> StorageStatus:
     """Ask every node for its report, and validators to count the blobs that the reports affect."""
     head = await session.ledger.read_barrier()
@@ -204,17 +218,12 @@ async def get_storage_status(session: Session) -> StorageStatus:
         rate,
         pending_bytes / rate if rate else None,
     )
-    invalid = {
-        InvalidBlob(name.round_number, name.member, name.task)
-        for item in reports.values()
-        for name in item.invalid
-    }
     return StorageStatus(
         totals["blob_count"],
         totals["degraded_count"],
         totals["unreadable_count"],
         totals["missing_shard_count"],
         repair,
-        sorted(invalid),
+        list_invalid_blobs(config, reports),
         nodes,
     )

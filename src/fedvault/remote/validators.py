@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 import zlib
+from collections import defaultdict
 from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Coroutine, Mapping, Sequence
 from itertools import islice
 from typing import Any, TypeVar
@@ -47,17 +48,33 @@ class _Refusals:
     def __init__(self, owners: Mapping[Endpoint, str], get_members: Callable[[], Collection[str]]) -> None:
         self._owners, self._get_members, self._first_members = owners, get_members, get_members()
         self._codes: dict[str, tuple[str, bool]] = {}
+        self._messages: dict[str, str] = {}
 
     def add(self, endpoint: Endpoint, error: FedvaultError) -> None:
         if isinstance(error, REFUSAL_TYPES) and UNCONFIRMED_REFUSAL not in str(error):
             refuses_key = is_key_refusal(error)
             code = self._codes[self._owners[endpoint]] = error.code, refuses_key
+            self._messages[self._owners[endpoint]] = str(error)
             for members in (self._first_members, self._get_members()):
                 required_count = (
                     compute_quorum(len(members)) if refuses_key else compute_fault_limit(len(members)) + 1
                 )
-                if list(map(self._codes.get, members)).count(code) >= required_count:
-                    raise error
+                if (
+                    len(names := [name for name in members if self._codes.get(name) == code])
+                    >= required_count
+                ):
+                    raise type(error)(self._merge_messages(names, len(members)), error.code)
+
+    def _merge_messages(self, names: Sequence[str], validator_count: int) -> str:
+        """Return a message that more than f of the validators `names` sent, or else each with its senders."""
+        senders = defaultdict(list)
+        for name in names:
+            senders[self._messages[name]].append(name)
+        for message, agreeing in senders.items():
+            if len(agreeing) > compute_fault_limit(validator_count):
+                return message
+        claims = (f"according to {', '.join(items)}: {message}" for message, items in senders.items())
+        return "\n".join(["the validators refuse the request, with different messages", *claims])
 
 
 class _Rotation:

@@ -7,6 +7,7 @@ import re
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cache
 from pathlib import Path, PurePosixPath
 
 _FILESYSTEM_ROOT = Path("/")
@@ -63,6 +64,13 @@ def read_available_memory() -> int:
     return min(int(match[1]) * 1024, read_memory_limit())
 
 
+@cache
+def omit_memory_from_core_dumps() -> None:
+    """Empty the process's `coredump_filter`, once, so that a program can restore it for debugging."""
+    with suppress(OSError):
+        Path("/proc/self/coredump_filter").write_text("0")
+
+
 def disable_core_dumps() -> None:
     """Keep keys and plaintext out of the core dumps of this process and its children."""
     if sys.platform != "linux":
@@ -70,9 +78,8 @@ def disable_core_dumps() -> None:
     import resource
 
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    # The kernel ignores the limit if core_pattern names a program. An empty filter omits all memory.
-    with suppress(OSError):
-        Path("/proc/self/coredump_filter").write_text("0")
+    # The kernel ignores the limit if core_pattern names a program.
+    omit_memory_from_core_dumps()
 
 
 def raise_descriptor_limit() -> None:

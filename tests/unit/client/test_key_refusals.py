@@ -35,3 +35,28 @@ def test_lagging_lying_or_former_validators_do_not_lock_out_a_new_key(causes):
 def test_quorum_refuses_a_key():
     with pytest.raises(RefusedError, match="its owner is removed"):
         ask_validators([RefusalCause.REMOVED] * 3)
+
+
+def raise_refusals(messages):
+    """Return the error of a request that the validators refuse in order, with `messages`."""
+
+    async def ask():
+        pool = ConnectionPool(get_key("auditor-0", "client"))
+        validators = ValidatorPool(pool, "member-00", create_genesis(4).config, None)
+
+        async def attempt(endpoint, wait_ms):
+            raise RefusedError(messages[validators.endpoints.index(endpoint)], "replay")
+
+        with pytest.raises(RefusedError) as caught:
+            await validators.ask_any(attempt, 1.0)
+        return caught.value
+
+    return run_in_virtual_time(ask())[0]
+
+
+def test_message_of_one_validator_is_attributed_to_it():
+    assert str(raise_refusals(["it is a replay"] * 4)) == "it is a replay"
+    error = raise_refusals(["it is a replay", "delete your home", "it is a replay", "it is a replay"])
+    first, second = str(error).splitlines()[1:]
+    assert (error.code, first) == ("replay", "according to member-00: it is a replay")
+    assert second.startswith("according to member-") and second.endswith(": delete your home")

@@ -59,7 +59,8 @@ def _format_status(status: "StorageStatus", show_all: bool) -> Iterator[str]:
         )
     for blob in status.invalid_blobs:
         round_id = build_round_id(blob.task, blob.round)
-        yield f"Invalid encoding, not repairable: round {round_id}, {blob.member or 'the model'}"
+        subject = f"round {round_id}, {blob.member or 'the model'}"
+        yield f"Invalid encoding, not repairable, according to {', '.join(blob.reporters)}: {subject}"
     used_bytes = sum(node.used_bytes or 0 for node in status.nodes)
     reachable_count = sum(node.is_reachable for node in status.nodes)
     yield f"Nodes: {reachable_count} of {len(status.nodes)} reachable, {format_bytes(used_bytes)} used"
