@@ -137,6 +137,11 @@ groups:
         for: 0m
         labels: {severity: critical}
         annotations: {summary: "An auditor's replay does not match a certified model{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultExclusionUnconfirmed
+        expr: fedvault_problem{condition="exclusion_unconfirmed"}
+        for: 0m
+        labels: {severity: critical}
+        annotations: {summary: "An update that was excluded as unreadable is readable{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultInputRevoked
         expr: fedvault_problem{condition="input_revoked"}
         for: 0m

@@ -7,8 +7,11 @@ from contextlib import contextmanager
 
 import pytest
 
+from fedvault import Client
 from fedvault.audit.online.watch import Finding, sign_result
 from fedvault.local_cluster.synthetic import generate_update
+from fedvault.monitor.change_detectors import detect_readable_exclusions
+from fedvault.monitor.observer import Observer
 from tests.cluster.governance_support import approve_proposal, execute_proposal, read_head
 from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
@@ -100,7 +103,7 @@ def test_wrong_model_of_three_aggregators_is_disputed_before_the_next_round_ends
     assert {cluster.get_client(name).get_model().fingerprint for name in MEMBERS} == {good.fingerprint}
 
 
-@pytest.mark.parametrize("reason", ["non_finite", "corrupt_payload", "unreadable"])
+@pytest.mark.parametrize("reason", ["non_finite", "corrupt_payload"])
 def test_false_exclusion_by_three_aggregators_is_disputed(cluster, reason):
     colluders = cluster.list_names("aggregator")[:3]
     with run_faulty(cluster, behaviors.exclude_valid_input, colluders, MEMBERS[-1], reason):
@@ -114,6 +117,36 @@ def test_false_exclusion_by_three_aggregators_is_disputed(cluster, reason):
     assert MEMBERS[-1] in result["detail"] and reason in result["detail"]
     execute_proposal(cluster, "--dismiss-dispute", "auditor-0")
     assert cluster.get_client().list_disputes() == []
+
+
+def test_false_exclusion_as_unreadable_is_not_confirmed_and_alerts_every_member(cluster):
+    """The auditor sees the same if the holders were down until the round ended."""
+    colluders = cluster.list_names("aggregator")[:3]
+    with run_faulty(cluster, behaviors.exclude_valid_input, colluders, MEMBERS[-1], "unreadable"):
+        current = ControlledRound(cluster)
+        current.submit_updates()
+        current.check_model(MEMBERS[:-1], {MEMBERS[-1]: "unreadable"})
+    (result,) = cluster.run_cli(
+        "audit", "watch", "--once", "--first-round", current.number, expected_status=4
+    )
+    assert result["result"] == "incomplete"
+    assert MEMBERS[-1] in result["detail"] and "unreadable" in result["detail"]
+    assert cluster.get_client().list_disputes() == []
+
+    def list_alerts(member):
+        with Client(cluster.get_home(member)) as client:
+            observation = client.run(Observer(client.session, TIMEOUT).get_observation(), None)
+        return [finding.message for finding in detect_readable_exclusions(observation)]
+
+    for member in MEMBERS:
+        (message,) = list_alerts(member)
+        assert f"round {current.number} " in message
+    replacements = {"412": current.number, "west": MEMBERS[-1]}
+    with open_runbook(cluster, "An excluded update is readable", replacements, home=MEMBERS[0]) as runbook:
+        assert [item["member"] for item in runbook.run("round show")["excluded"]] == MEMBERS[-1:]
+        runbook.run("storage locate")
+        runbook.run("doctor", expected_status=None)
+    assert list_alerts(MEMBERS[0]) == []
 
 
 def test_true_exclusion_of_a_corrupt_payload_is_verified(cluster):

@@ -259,11 +259,10 @@ def check_deadlines(reference, clock_skew):
 
 
 def check_audits(reference):
-    """The honest auditor disputes no round, unless an update that was excluded as unreadable returned."""
+    """The honest auditor disputes no round."""
     for number, state in reference.rounds.items():
-        has_unreadable = any(item["reason"] == "unreadable" for item in state["excluded"])
         for audit in state["audits"]:
-            if audit["result"] == "disputed" and not (has_unreadable and "unreadable" in audit["detail"]):
+            if audit["result"] == "disputed":
                 yield f"round {number} is disputed: {audit}"
 
 

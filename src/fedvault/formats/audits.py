@@ -9,6 +9,8 @@ from fedvault.formats.round_ids import RoundId, RoundScoped, TaskName, describe_
 
 MAX_DETAIL_BYTES = 400
 MAX_QUERIED_ROUNDS = 128
+# An incomplete result whose detail begins like this alerts every member.
+READABLE_EXCLUSION_PREFIX = "excluded as unreadable, but the auditor has read the update of "
 
 # An auditor may replace its result only by one that is later in this order.
 AuditResult: TypeAlias = Literal["incomplete", "confirmed", "disputed"]
@@ -21,6 +23,10 @@ class Audit(RoundScoped, frozen=True):
     member: Name
     result: AuditResult
     detail: Annotated[str, Meta(max_length=MAX_DETAIL_BYTES)]
+
+    @property
+    def reports_readable_exclusion(self) -> bool:
+        return self.result == "incomplete" and self.detail.startswith(READABLE_EXCLUSION_PREFIX)
 
 
 class AuditRecord(Struct, frozen=True, tag="audit"):

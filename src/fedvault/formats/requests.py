@@ -15,6 +15,7 @@ from fedvault.formats.config import KeyId, Seconds
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
 from fedvault.formats.governance import ConflictQuery, ErasureQuery
 from fedvault.formats.key_records import AuditorAccessQuery
+from fedvault.formats.notable_changes import NotableChangesQuery
 from fedvault.formats.records import Record
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundScoped, TaskName
 from fedvault.formats.state import RevocationLink, State
@@ -380,6 +381,7 @@ Query: TypeAlias = (
     | BlobQuery
     | EvidenceQuery
     | AuditsQuery
+    | NotableChangesQuery
     | FingerprintQuery
     | InputRoundsQuery
     | ModelRoundsQuery

@@ -80,6 +80,11 @@ def _claim_result(transition: Transition, audit: Audit) -> None:
         and audit.detail.startswith(get_rollback_prefix(rollbacks[-1].ledger_index))
     ):
         transition.claim_unique(audit.round_id, f"{subject}/{rollbacks[-1].ledger_index}")
+    elif transition.config.version > 2 and audit.reports_readable_exclusion:
+        # It raises an alert, so it may follow another incomplete result.
+        for result in reversed(AUDIT_RESULTS[1:]):
+            transition.check_unique(audit.round_id, _get_subject(audit.member, result))
+        transition.claim_unique(audit.round_id, f"{subject}/readable")
     else:
         for result in reversed(AUDIT_RESULTS[AUDIT_RESULTS.index(audit.result) :]):
             transition.check_unique(audit.round_id, _get_subject(audit.member, result))

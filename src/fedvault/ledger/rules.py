@@ -26,6 +26,7 @@ from fedvault.ledger import (
     governance,
     group_keys,
     node_states,
+    notable_changes,
     repair,
     restarts,
     revocations,
@@ -102,6 +103,12 @@ def apply_record(transition: Transition, record: Record) -> None:
         node_id = (record.claim if isinstance(record, TimedNodeLossRecord) else record.change).node_id
         end_outdated_rounds(attempt, transition.config, node_id)
     attempt.select_task(DEFAULT_TASK)
+    if version > 2 and attempt.has_history:
+        tables, ledger_index = attempt.tables, attempt.ledger_index
+        if attempt.state.config_digest != transition.state.config_digest:
+            notable_changes.record_config_changes(tables, transition.config, attempt.config, ledger_index)
+        if isinstance(record, AuditRecord):
+            notable_changes.record_audit(tables, record.audit, ledger_index)
     tasks.remove_finished_tasks(attempt)
     transition.state = replace(attempt.state, record_count=attempt.state.record_count + 1)
     transition.config, transition.round_configs = attempt.config, attempt.round_configs

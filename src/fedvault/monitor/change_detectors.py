@@ -6,10 +6,11 @@ from msgspec.structs import replace
 
 from fedvault.client.results import Evidence
 from fedvault.formats.config import Config
-from fedvault.formats.round_ids import describe_task
+from fedvault.formats.round_ids import DEFAULT_TASK, describe_task, split_round_id
 from fedvault.ledger.former_readers import list_reading_members
 from fedvault.ledger.governance import get_open_proposals
-from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
+from fedvault.ledger.governance_changes import Organization
+from fedvault.ledger.notable_changes import iterate_new_readers, list_identity_changes, list_task_readers
 from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.observation import Baseline, Observation
 from fedvault.monitor.server_detectors import REPLACED_KEY_FIX
@@ -41,27 +42,30 @@ def _map_organizations(config: Config) -> dict[str, Organization]:
     return {item.name: item for item in config.organizations}
 
 
-def _describe_identity(organization: Organization) -> dict[str, object]:
-    keys = {f"{name} key": key for name, key in get_public_keys(organization).items()}
-    return keys | {f"{name} address": item.address for name, item in get_endpoints(organization).items()}
-
-
-def _describe_change(before: Organization | None, after: Organization) -> str | None:
+def _describe_change(
+    before: Organization | None, after: Organization, change_index: int | None
+) -> str | None:
+    """`change_index` is the last record since the baseline that changed a key or address."""
     if before is None:
         return f"{after.name} has joined"
-    previous = _describe_identity(before)
-    if changed := [name for name, value in _describe_identity(after).items() if previous.get(name) != value]:
+    if changed := list_identity_changes(before, after):
         return f"{after.name} has a new {', '.join(changed)}"
     if after != before and replace(after, sequence=before.sequence) == before:
         change_count = after.sequence - before.sequence
         return f"the admin key of {after.name} signed {change_count} changes that cancel each other"
+    if change_index is not None:
+        return f"{after.name} has had another key or address, up to ledger index {change_index}"
     return None
 
 
 def detect_key_changes(observation: Observation) -> Iterator[Finding]:
-    previous = _map_organizations(_get_baseline(observation).config)
+    baseline = _get_baseline(observation)
+    previous = _map_organizations(baseline.config)
+    indexes = {
+        item.name: item.ledger_index for item in observation.list_changes("identity", baseline.record_count)
+    }
     for name, organization in _map_organizations(observation.head.config).items():
-        if (message := _describe_change(previous.get(name), organization)) is None:
+        if (message := _describe_change(previous.get(name), organization, indexes.get(name))) is None:
             continue
         if name == observation.viewer:
             fix = (
@@ -80,23 +84,29 @@ def _list_former_readers(config: Config) -> set[str]:
 
 
 def detect_new_readers(observation: Observation) -> Iterator[Finding]:
-    """A reader that came and went remains as an inactive auditor, or as a former reader."""
-    previous, config = _get_baseline(observation).config, observation.head.config
-    earlier = {item.task.name: list_reading_members(item) for item in previous.list_tasks()}
-    known = set[str]().union(*earlier.values())
-    names = {item.name for item in config.auditors} - {item.name for item in previous.auditors}
-    names |= {item.name for item in config.auditors if item.state == "active"} - {
-        item.name for item in previous.auditors if item.state == "active"
-    }
+    """A reader that came and went in ledger version 2 remains as an inactive auditor, or a former reader."""
+    baseline, config = _get_baseline(observation), observation.head.config
+    previous = baseline.config
+    known = set[str]().union(*map(list_reading_members, previous.list_tasks()))
+    names = {name for _, name in iterate_new_readers(previous, config)}
+    for change in observation.list_changes("reader", baseline.record_count):
+        names |= {change.name} - list_task_readers(previous, split_round_id(change.round_id)[0])
+    names |= {item.name for item in config.auditors} - {item.name for item in previous.auditors}
     names |= _list_former_readers(config) - _list_former_readers(previous) - known
     names |= {item.member for item in config.former_readers if item not in previous.former_readers} - known
-    for item in config.list_tasks():
-        names |= list_reading_members(item) - earlier.get(item.task.name, known)
     for name in sorted(names):
         fix = f"If `fedvault ledger log` shows a proposal that you expected, run {ACKNOWLEDGE_COMMAND}"
         yield Condition.NEW_READER.create_finding(
             name, f"{name} was given access to other members' updates", fix
         )
+
+
+def detect_readable_exclusions(observation: Observation) -> Iterator[Finding]:
+    for item in observation.list_changes("readable_exclusion", _get_baseline(observation).record_count):
+        task, number = split_round_id(item.round_id)
+        message = f"{item.name} has read an update that round {number}{describe_task(task)} called unreadable"
+        fix = f"See 'An excluded update is readable' in docs/audit.md, then run {ACKNOWLEDGE_COMMAND}"
+        yield Condition.EXCLUSION_UNCONFIRMED.create_finding(f"{task}/{item.name}", message, fix)
 
 
 def detect_lost_nodes(observation: Observation) -> Iterator[Finding]:
@@ -135,5 +145,6 @@ def detect_new_evidence(observation: Observation) -> Iterator[Finding]:
             fix = f"The key may be stolen: see Runbooks in docs/governance.md, then run {ACKNOWLEDGE_COMMAND}"
             yield Condition.EVIDENCE_AGAINST_US.create_finding(name, message, fix)
         else:
-            fix = f"Review `fedvault evidence list`, then run {ACKNOWLEDGE_COMMAND}"
+            option = "" if item.task == DEFAULT_TASK else f" --task {item.task}"
+            fix = f"Review `fedvault evidence list{option}`, then run {ACKNOWLEDGE_COMMAND}"
             yield Condition.NEW_EVIDENCE.create_finding(name, message, fix)

@@ -53,6 +53,12 @@ class Condition(Enum):
     ROUNDS_MISSED = "rounds", "warning", 0, "This member had no usable update in the last 3 rounds"
     PEER_ROUNDS_MISSED = "rounds", "notice", 0, "Another member had no usable update in the last 3 rounds"
     MODEL_DISPUTED = "audit", "error", 0, "An auditor's replay does not match a certified model"
+    EXCLUSION_UNCONFIRMED = (
+        "audit",
+        "error",
+        0,
+        "An update that was excluded as unreadable is readable",
+    )
     INPUT_REVOKED = "models", "warning", 0, "An update in a latest or tagged model has been revoked"
     MODEL_RETRACTED = "models", "notice", 0, "A latest or tagged model has a revoked input, or is rolled back"
     AUDIT_LAGGING = "audit", "warning", 10, "The auditors' results are over 3 rounds behind"

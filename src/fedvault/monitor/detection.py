@@ -37,6 +37,7 @@ DETECTORS: dict[Callable[[Observation], Iterable[Finding]], tuple[Condition, ...
     round_detectors.detect_overdue_models: (Condition.MODEL_OVERDUE,),
     round_detectors.detect_missed_rounds: (Condition.ROUNDS_MISSED, Condition.PEER_ROUNDS_MISSED),
     round_detectors.detect_disputes: (Condition.MODEL_DISPUTED,),
+    change_detectors.detect_readable_exclusions: (Condition.EXCLUSION_UNCONFIRMED,),
     ancestry_detectors.detect_retracted_models: (Condition.INPUT_REVOKED, Condition.MODEL_RETRACTED),
     round_detectors.detect_audit_lag: (Condition.AUDIT_LAGGING,),
     change_detectors.detect_outdated_client_key: (Condition.CLIENT_KEY_OUTDATED,),

@@ -16,9 +16,9 @@ from fedvault.client.tasks import list_task_heads
 from fedvault.errors import FedvaultError
 from fedvault.formats.audits import MAX_QUERIED_ROUNDS
 from fedvault.formats.governance import ApprovalRecord, ProposalRecord
+from fedvault.formats.notable_changes import NotableChange, NotableChangesQuery
 from fedvault.formats.round_ids import RoundId
 from fedvault.formats.round_records import RevocationRecord
-from fedvault.formats.state import FinishedTask
 from fedvault.monitor.observation import RoundSummary
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import gather_all, run_with_timeout
@@ -54,7 +54,8 @@ class History:
         self._ledger = ledger
         self._rounds: OrderedDict[RoundId, tuple[object, RoundSummary]] = OrderedDict()
         self._tasks: list[Head] = []
-        self._tasks_key = b"", 0
+        self._tasks_record_count = -1
+        self._notable_changes: tuple[int, list[NotableChange]] = -1, []
         self._tags: dict[str, tuple[int, dict[str, int]]] = {}
         self._recent_audits: dict[str, tuple[int, list[results.Audit]]] = {}
         self._reports: _CachedReports | None = None
@@ -93,14 +94,19 @@ class History:
 
     async def list_tasks(self, head: Head) -> list[Head]:
         """Return `head` with each task selected, also each finished one."""
-        # A finished task changes only by rollbacks, and by revocations, which the head's own state has.
-        if self._tasks_key != (key := (head.config.digest, len(head.state.all_rollbacks))):
-            self._tasks, self._tasks_key = await list_task_heads(self._ledger, head), key
-        return [
-            head.find_task(item.state.task)
-            or head.restore_task(FinishedTask(0, item.config.selected_task, item.state.selected_task))
-            for item in self._tasks
-        ]
+        # A task that starts and finishes between two calls may leave no trace in the config.
+        if self._tasks_record_count != head.state.record_count:
+            self._tasks = await list_task_heads(self._ledger, head)
+            self._tasks_record_count = head.state.record_count
+        # The head may have a later header than the listed ones.
+        return [head.find_task(item.state.task) or item for item in self._tasks]
+
+    async def list_notable_changes(self, head: Head) -> list[NotableChange]:
+        record_count, changes = self._notable_changes
+        if head.config.version > 2 and record_count != head.state.record_count:
+            changes = await self._ledger.run_query(NotableChangesQuery(), list[NotableChange], head)
+            self._notable_changes = head.state.record_count, changes
+        return changes
 
     async def list_audits(self, head: Head, number: int) -> list[results.Audit]:
         """The head has no trace of some results, so those of a cached round may be outdated."""

@@ -77,7 +77,9 @@ def _add_ledger_metrics(metrics: _Metrics, observation: Observation) -> None:
 def _add_task_metrics(metrics: _Metrics, task: TaskObservation, viewer: str) -> None:
     current, config, labels = task.head.state.round, task.head.round_config, {"task": task.name}
     deadline = config.rounds.deadline_seconds
-    metrics.add("round_number", "The current round.", current.number, **labels)
+    metrics.add(
+        "round_number", "The current round, or the last.", task.head.state.last_opened_round, **labels
+    )
     metrics.add("round_closed", "1 while the round waits for its model.", current.phase == "closed", **labels)
     metrics.add("round_updates", "Certified updates in the current round.", len(current.updates), **labels)
     metrics.add("round_deadline_seconds", "The configured length of a round.", deadline, **labels)

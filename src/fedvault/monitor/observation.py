@@ -8,7 +8,9 @@ from typing import TypeVar
 
 from fedvault.client import results
 from fedvault.client.storage_status import StorageStatus
+from fedvault.client.tasks import TaskSummary
 from fedvault.formats.config import Config
+from fedvault.formats.notable_changes import ChangeKind, NotableChange
 from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.ledger.ancestry import Ancestry
 from fedvault.ledger.refusals import RefusalCause
@@ -62,7 +64,7 @@ class TaskObservation:
 
     @property
     def is_running(self) -> bool:
-        return self.head.config.task.state == "running"
+        return TaskSummary.from_head(self.head).state == "running"
 
 
 @dataclass(frozen=True, slots=True)
@@ -121,6 +123,7 @@ class Observation:
     blobs: BlobCount | None = None
     evidence: list[results.Evidence] | None = None
     baseline: Baseline | None = None
+    changes: list[NotableChange] | None = None
     errors: dict[str, str] = field(default_factory=dict)
 
     def require_access(self) -> None:
@@ -141,6 +144,10 @@ class Observation:
         if value is None:
             raise UnknownValueError(self.get_error(field_name))
         return value
+
+    def list_changes(self, kind: ChangeKind, first_index: int = 0) -> list[NotableChange]:
+        changes = self.require_value(self.changes, "changes")
+        return [item for item in changes if item.kind == kind and item.ledger_index >= first_index]
 
     @property
     def own_probes(self) -> list[Probe]:

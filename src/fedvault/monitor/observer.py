@@ -218,7 +218,14 @@ class Observer:
             return replace(
                 observation, probes=probes, refusal=_find_refusal(head.config, probes), errors=errors
             )
-        (probes, blobs), tasks, models, lost_probes, unreachable, (evidence, baseline) = await asyncio.gather(
+        (
+            (probes, blobs),
+            tasks,
+            models,
+            lost_probes,
+            unreachable,
+            (evidence, baseline, changes),
+        ) = await asyncio.gather(
             self._observe_servers(head.config),
             gather_all(self._observe_task(item, errors) for item in head.list_tasks()),
             self._fetch_field("models", self._observe_models(head), errors),
@@ -227,6 +234,7 @@ class Observer:
             asyncio.gather(
                 self._fetch_field("evidence", self.history.list_evidence(head), errors),
                 self._fetch_field("baseline", self._fetch_baseline(), errors),
+                self._fetch_field("changes", self.history.list_notable_changes(head), errors),
             ),
         )
         return replace(
@@ -240,6 +248,7 @@ class Observer:
             blobs=blobs,
             evidence=evidence,
             baseline=baseline,
+            changes=changes,
             errors=errors if blobs else errors | {"blobs": self._blob_counter.error},
         )
 

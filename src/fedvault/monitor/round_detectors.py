@@ -4,7 +4,9 @@ import math
 from collections.abc import Iterator, Sequence
 
 from fedvault.client import results
+from fedvault.formats.audits import MAX_QUERIED_ROUNDS
 from fedvault.formats.config import Config
+from fedvault.formats.round_ids import split_round_id
 from fedvault.ledger.audits import get_auditor_keys, list_open_disputes
 from fedvault.ledger.rounds import find_missing_members
 from fedvault.monitor.conditions import Condition, Finding
@@ -128,27 +130,51 @@ def _list_audited_rounds(config: Config, audits: Sequence[results.Audit]) -> dic
     return audited_rounds
 
 
+def _list_watchers(observation: Observation, task: TaskObservation) -> set[str]:
+    """Return the active auditors that have signed a result in `task`, as of its head."""
+    return get_auditor_keys(task.head.config).keys() & {
+        item.name
+        for item in observation.list_changes("first_audit")
+        if split_round_id(item.round_id)[0] == task.name and item.ledger_index < task.head.state.record_count
+    }
+
+
 def detect_audit_lag(observation: Observation) -> Iterator[Finding]:
     """A task that no auditor has ever watched is not expected to have results.
 
-    An auditor can sign a result without a replay, so each one with a recent result is also checked alone.
+    An auditor can sign a result without a replay, so each one that has watched it is also checked alone.
     """
     for task in _list_running_tasks(observation):
-        state = task.head.state
-        if state.audited_round is None:
-            continue
+        state, config = task.head.state, task.head.config
+        watchers = _list_watchers(observation, task)
         min_round = state.round.number - 1 - MAX_UNAUDITED_ROUNDS
+        if (state.audited_round is None and not watchers) or min_round < 0:
+            continue
         prefix = f"task {task.name} is in round {state.round.number}, and"
-        if state.audited_round < min_round:
-            message = f"{prefix} audited up to {state.audited_round}"
+        if state.audited_round is None or state.audited_round < min_round:
+            progress = (
+                "no round is confirmed"
+                if state.audited_round is None
+                else f"audited up to {state.audited_round}"
+            )
             yield Condition.AUDIT_LAGGING.create_finding(
-                task.name, message, "Ask an auditor to check `fedvault audit watch`"
+                task.name, f"{prefix} {progress}", "Ask an auditor to check `fedvault audit watch`"
             )
             continue
-        audits = observation.require_value(task.recent_audits, "recent_audits")
-        for name, number in _list_audited_rounds(task.head.config, audits).items():
-            if number < min_round:
-                message = f"{prefix} {name} has audited it up to {number}"
-                yield Condition.AUDIT_LAGGING.create_finding(
-                    f"{task.name}/{name}", message, f"Ask {name} to check `fedvault audit watch`"
-                )
+        audited_rounds = _list_audited_rounds(
+            config, observation.require_value(task.recent_audits, "recent_audits")
+        )
+        lagging = {
+            name: f"has audited it up to {number}"
+            for name, number in audited_rounds.items()
+            if number < min_round
+        }
+        lagging |= dict.fromkeys(
+            sorted(watchers - audited_rounds.keys()), f"has no result in the last {MAX_QUERIED_ROUNDS} rounds"
+        )
+        for name, progress in lagging.items():
+            yield Condition.AUDIT_LAGGING.create_finding(
+                f"{task.name}/{name}",
+                f"{prefix} {name} {progress}",
+                f"Ask {name} to check `fedvault audit watch`",
+            )

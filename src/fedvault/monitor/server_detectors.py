@@ -10,7 +10,7 @@ from fedvault.ledger.node_states import compute_reinstatement_time
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.monitor.conditions import Condition, Finding
-from fedvault.monitor.observation import Observation
+from fedvault.monitor.observation import Observation, TaskObservation
 from fedvault.network.pool import UnexpectedServerKeyError
 from fedvault.remote.head_cache import BOOTSTRAP_ADVICE
 from fedvault.remote.status_probes import Probe
@@ -115,6 +115,9 @@ def detect_own_failures(observation: Observation) -> Iterator[Finding]:
             yield Condition.SERVER_DOWN.create_finding(
                 name, f"{name} does not answer: {probe.error}", _suggest_start(probe)
             )
+        elif status and status.gauges.get("has_decryption_key") == 0:
+            message = f"{name} lacks the aggregator-decryption key that the ledger has"
+            yield Condition.SERVER_RECOVERING.create_finding(name, message, REPLACED_KEY_FIX)
         elif status is None or status.state != "ready":
             reason = _describe_recovery(probe, lag)
             fix = "Wait while it catches up, which needs a quorum; see Runbooks in docs/operations.md"
@@ -243,9 +246,9 @@ def detect_peer_failures(observation: Observation) -> Iterator[Finding]:
         yield Condition.TOO_FEW_NODES.create_finding(
             None, message, "Have their operators restore, reinstate or add nodes"
         )
-    for task_config in config.list_tasks():
-        if task_config.task.state == "running":
-            yield from _detect_aggregator_shortage(observation, task_config)
+    for task in map(TaskObservation, observation.head.list_tasks()):
+        if task.is_running:
+            yield from _detect_aggregator_shortage(observation, task.head.config)
 
 
 def _detect_aggregator_shortage(observation: Observation, config: Config) -> Iterator[Finding]:

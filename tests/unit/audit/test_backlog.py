@@ -44,20 +44,19 @@ def test_failing_round_is_retried_with_backoff_and_delays_no_other():
 
 
 @pytest.mark.parametrize(
-    ("reason", "status", "is_latest", "expected"),
+    ("reason", "status", "expected"),
     [
-        ("non_finite", "verified", True, ("confirmed", False, False)),
-        ("unreadable", "attested", True, ("confirmed", False, False)),
-        ("unreadable", "readable", True, ("disputed", True, False)),
-        ("unreadable", "readable", False, ("incomplete", True, False)),
-        ("corrupt_payload", "attested", True, ("incomplete", True, True)),
-        ("non_finite", "erased", True, ("incomplete", True, False)),
+        ("non_finite", "verified", ("confirmed", False, False)),
+        ("unreadable", "attested", ("confirmed", False, False)),
+        ("unreadable", "readable", ("incomplete", True, False)),
+        ("corrupt_payload", "attested", ("incomplete", True, True)),
+        ("non_finite", "erased", ("incomplete", True, False)),
     ],
 )
-def test_result_follows_from_the_exclusions(reason, status, is_latest, expected):
+def test_result_follows_from_the_exclusions(reason, status, expected):
     erased = [ErasureReport("north", "", 9, "", ["its exclusion"])] * (status == "erased")
     report = RoundReport(
         1, "model", "", "", 0, "mean", [], [ExclusionReport("north", reason, status)], [], erased=erased
     )
-    finding = assess_report(report, is_latest=is_latest)
+    finding = assess_report(report)
     assert (finding.result, "'north'" in finding.detail, finding.needs_retry) == expected

@@ -8,6 +8,7 @@ import msgspec
 from fedvault.client import results
 from fedvault.client.storage_status import NodeStatus, RepairStatus, StorageStatus
 from fedvault.errors import RefusedError, UnavailableError
+from fedvault.formats.audits import READABLE_EXCLUSION_PREFIX
 from fedvault.formats.governance import AddAuditor, SetWeight
 from fedvault.formats.requests import Status
 from fedvault.ledger.ancestry import Ancestry, RevokedInput
@@ -22,6 +23,7 @@ from fedvault.monitor.observation import (
     TaskObservation,
 )
 from fedvault.remote.status_probes import Probe, ServerEntry, list_servers
+from fedvault.services.validator.change_lookup import read_notable_changes
 from tests.support.consortium import get_key
 from tests.support.faulty_monitoring import sign_audit
 from tests.support.governance import create_auditor
@@ -73,6 +75,7 @@ class Situation(Scenario):
             evidence=[],
             models=[],
             baseline=self.baseline,
+            changes=read_notable_changes(self.ledger),
         )
         return replace(observation, **self.fields)
 
@@ -81,7 +84,7 @@ class Situation(Scenario):
 
     def lose_quorum(self):
         self.stop(*(f"member-0{index}-validator" for index in (4, 5, 6)))
-        self.fields |= dict.fromkeys(("unreachable", "tasks", "blobs", "evidence", "baseline"))
+        self.fields |= dict.fromkeys(("unreachable", "tasks", "blobs", "evidence", "baseline", "changes"))
         self.fields["has_quorum"] = False
 
     def refuse_access(self, cause=RefusalCause.SUSPENDED):
@@ -117,14 +120,18 @@ class Situation(Scenario):
         self.commit(self.consortium.create_close(self.ledger.head))
         self.fields["time"] = self.state.last_close_ms / 1000 + elapsed_seconds
 
-    def audit_first_round(self, result, round_count):
+    def audit_first_round(self, result, round_count, detail=""):
         for _ in range(round_count):
             self.run_round()
-        self.audit_round("auditor-0", 1, result)
+        self.audit_round("auditor-0", 1, result, detail)
 
-    def audit_round(self, auditor, round_number, result):
+    def audit_round(self, auditor, round_number, result, detail=""):
         key = get_key(auditor, "client")
-        self.commit(sign_audit(self.consortium.consortium_id, key, round_number, result, auditor=auditor))
+        self.commit(
+            sign_audit(
+                self.consortium.consortium_id, key, round_number, result, auditor=auditor, detail=detail
+            )
+        )
         self.audits.append(results.Audit(round_number, auditor, result, "", self.state.record_count - 1))
 
     def add_evidence(self, member):
@@ -188,6 +195,10 @@ SITUATIONS = {
     Condition.PEER_ROUNDS_MISSED: (lambda situation: situation.miss_rounds(PEER), f"default/{PEER}"),
     Condition.MODEL_DISPUTED: (
         lambda situation: situation.audit_first_round("disputed", 4),
+        "default/auditor-0",
+    ),
+    Condition.EXCLUSION_UNCONFIRMED: (
+        lambda situation: situation.audit_first_round("incomplete", 1, READABLE_EXCLUSION_PREFIX + PEER),
         "default/auditor-0",
     ),
     Condition.INPUT_REVOKED: (set_fields(models=[observe_revoked_model(2**30)]), "default"),

@@ -26,6 +26,7 @@ from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.audits import (
     AUDIT_RESULTS,
     MAX_DETAIL_BYTES,
+    READABLE_EXCLUSION_PREFIX,
     Audit,
     AuditEntry,
     AuditRecord,
@@ -54,26 +55,24 @@ class Finding(NamedTuple):
     needs_retry: bool = False
 
 
-def assess_report(report: RoundReport, *, is_latest: bool) -> Finding:
-    """Return the finding for a replay that passed. `is_latest` holds if no later round had ended before it.
+def assess_report(report: RoundReport) -> Finding:
+    """Return the finding for a replay that passed.
 
-    Holders can return at any time, so an exclusion as unreadable is disputed only right after its round.
-    Later, the auditor cannot tell whether it was true, and so does not confirm it.
+    Holders can return at any time, so a read after the round neither confirms nor disproves an exclusion as
+    unreadable. The result is then incomplete, with a detail that raises an alert.
     """
-    readable = ", ".join(repr(item.member) for item in report.excluded if item.status == "readable")
-    remark = readable and f"excluded as unreadable, but the auditor has read the update of {readable}"
-    if readable and is_latest:
-        return Finding("disputed", remark)
-    for item in report.excluded:
-        if (item.reason, item.status) == ("corrupt_payload", "attested"):
-            return Finding(
-                "incomplete", f"cannot read the excluded update of {item.member!r}", needs_retry=True
-            )
+    unread = [
+        item.member
+        for item in report.excluded
+        if (item.reason, item.status) == ("corrupt_payload", "attested")
+    ]
+    if readable := [repr(item.member) for item in report.excluded if item.status == "readable"]:
+        return Finding("incomplete", READABLE_EXCLUSION_PREFIX + ", ".join(readable), bool(unread))
+    if unread:
+        return Finding("incomplete", f"cannot read the excluded update of {unread[0]!r}", needs_retry=True)
     for erasure in report.erased:
         if erasure.unverified:
             return Finding("incomplete", f"the update of {erasure.member!r} is erased")
-    if readable:
-        return Finding("incomplete", remark)
     return Finding("confirmed", "the stored model is unreadable" * report.is_model_unreadable)
 
 
@@ -139,7 +138,7 @@ class Watcher:
         # The task that has waited longest is first.
         self._backlogs: dict[str, Backlog] = {}
         self._heads: dict[str, Head] = {}
-        self._listed_digest = b""
+        self._listed_record_count = -1
         # The auditor's disputes from before the last upgrade, each with its task.
         self._earlier_disputes: list[tuple[str, results.Audit]] = []
 
@@ -150,11 +149,15 @@ class Watcher:
         return self._client.run(operation, self._get_timeout())
 
     async def _update_tasks(self, head: Head) -> None:
-        """A task may have started and finished during one replay, but not without a new config."""
+        """A task may have started and finished during one replay, and have left no trace in the config."""
         _get_own_key(self._client.session, head)
-        is_listed = head.state.config_digest == self._listed_digest
-        for task_head in head.list_tasks() if is_listed else await list_task_heads(self._ledger, head):
+        if head.state.record_count == self._listed_record_count:
+            return
+        for task_head in await list_task_heads(self._ledger, head):
             if self._task not in (None, task := task_head.state.task):
+                continue
+            # A task that finished without a model 0 has nothing to audit.
+            if task_head.state.is_finished and task_head.state.round.parent is None:
                 continue
             if task not in self._backlogs:
                 rounds = range(self._first_round, task_head.state.round.number)
@@ -167,7 +170,7 @@ class Watcher:
                     earlier = (item for item in own if item.ledger_index < upgrades[-1].first_index)
                     self._earlier_disputes += ((task, item) for item in earlier if item.result == "disputed")
             self._heads[task] = task_head
-        self._listed_digest = head.state.config_digest
+        self._listed_record_count = head.state.record_count
 
     def _select_round(self) -> tuple[str, int] | None:
         selections = [
@@ -196,7 +199,7 @@ class Watcher:
             if isinstance(error, CheckError) and error.check in DISPUTED_CHECKS:
                 return Finding("disputed", str(error))
             return Finding("incomplete", str(error), needs_retry=True)
-        return assess_report(report, is_latest=round_number == head.state.round.number - 1)
+        return assess_report(report)
 
     async def _wait_for_work(self) -> None:
         retry_time = min((backlog.next_retry_time for backlog in self._backlogs.values()), default=math.inf)

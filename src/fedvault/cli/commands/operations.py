@@ -73,7 +73,7 @@ def monitor(home: Path, listen: str, allow_host: tuple[str, ...]) -> None:
 @click.option(
     "--acknowledge",
     is_flag=True,
-    help="Confirm that you have reviewed the key changes, readers, lost nodes and evidence that it reports.",
+    help="Confirm that you have reviewed its key changes, readers, lost nodes, exclusions and evidence.",
 )
 @client_options(30)
 def doctor(data_directories: tuple[Path, ...], acknowledge: bool, home: Path, timeout: float) -> None:

@@ -14,6 +14,7 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import decode
 from fedvault.formats.governance import ConflictQuery, ErasureQuery, ProposalRecord
 from fedvault.formats.key_records import AuditorAccessQuery
+from fedvault.formats.notable_changes import NotableChangesQuery
 from fedvault.formats.state import (
     BlobEntry,
     EvidenceEntry,
@@ -34,6 +35,7 @@ from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_end_key, build_key
 from fedvault.ledger.transition import set_final_model
 from fedvault.runtime.tasks import ConditionWaiters
+from fedvault.services.validator.change_lookup import read_notable_changes
 from fedvault.services.validator.model_lookup import ModelIndex, read_input_rounds
 from fedvault.services.validator.round_pages import read_audits, read_evaluations, read_models
 from fedvault.services.validator.round_times import CommitTimes, read_close_bracket
@@ -204,6 +206,8 @@ class LedgerQueries:
                 start, end = build_key(Table.TAG, first_index), build_key(Table.TAG, record_count)
                 rows = self.ledger.store.scan_values(start, end, requests.TAG_PAGE_SIZE)
                 return [decode(value, TagEntry) for _, value in rows]
+            case NotableChangesQuery():
+                return read_notable_changes(self.ledger)
             case AuditsQuery():
                 return read_audits(self.ledger, query, record_count)
             case AuditorAccessQuery(task):
