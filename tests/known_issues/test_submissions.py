@@ -5,7 +5,8 @@ from unittest import mock
 
 from fedvault import RefusedError, UnavailableError
 from tests.cluster.harness import TIMEOUT
-from tests.compatibility.fixture_support import extract_fixture, open_cluster
+from tests.compatibility.fixture_support import extract_fixture
+from tests.compatibility.write_fixture import open_cluster
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.interrupted_submissions import CrashError
 from tests.support.storage import get_shard_root, list_shard_copies
