@@ -8,12 +8,11 @@ from fedvault.formats import requests
 from fedvault.formats.statements import SignedStatement
 from fedvault.formats.thresholds import compute_quorum
 from fedvault.remote.ledger_client import LedgerClient
-from fedvault.runtime.tasks import run_with_timeout
 
 RESERVATION_ATTEMPT_SECONDS = 15.0
 
 
-async def _request_reservations(ledger: LedgerClient, signed: SignedStatement) -> bool:
+async def _request_reservations(ledger: LedgerClient, signed: SignedStatement, is_dry_run: bool) -> bool:
     """Return True once a quorum reserves the round for `signed`, or False once it cannot.
 
     Two quorums share a correct validator, so two copies of one home never both get True for different
@@ -21,7 +20,7 @@ async def _request_reservations(ledger: LedgerClient, signed: SignedStatement) -
     """
     validators, counts = ledger.validators, Counter[bool]()
     required_counts = {True: compute_quorum(len(validators.endpoints)), False: validators.honest_count}
-    request = requests.ReserveRound(signed, ledger.head.header.height)
+    request = requests.ReserveRound(signed, ledger.head.header.height, is_dry_run)
     async with aclosing(validators.ask_all(request, bool)) as replies:
         async for is_reserved in replies:
             counts[is_reserved] += 1
@@ -33,14 +32,11 @@ async def _request_reservations(ledger: LedgerClient, signed: SignedStatement) -
 async def reserve_at_validators(ledger: LedgerClient, signed: SignedStatement, *, is_dry_run: bool) -> bool:
     """Return whether a certification request for the upload authorization `signed` may be signed.
 
-    A dry run permits nothing: it only shows that a quorum answers.
+    A dry run permits nothing: it only shows that a quorum answers, and has no other fingerprint yet.
     """
-    if is_dry_run:
-        await run_with_timeout(ledger.read_barrier(), None)
-        return True
     while True:
         with suppress(TimeoutError):
             async with asyncio.timeout(RESERVATION_ATTEMPT_SECONDS):
-                return await _request_reservations(ledger, signed)
+                return await _request_reservations(ledger, signed, is_dry_run)
         # The validators may have been replaced.
         await ledger.wait_for_head(ledger.head.header.height)

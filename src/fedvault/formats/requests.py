@@ -135,11 +135,12 @@ class ReserveRound(Struct, frozen=True, tag="reserve_round"):
 
     From a member. Reply: whether no other fingerprint has reserved the open round for that member.
 
-    The validator first waits until it has `min_height`.
+    The validator first waits until it has `min_height`. With `is_dry_run`, it answers and reserves nothing.
     """
 
     signed: SignedStatement
     min_height: Unsigned
+    is_dry_run: bool = False
 
 
 class ReportAbsence(RoundScoped, frozen=True, tag="report_absence"):

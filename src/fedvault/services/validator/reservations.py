@@ -9,7 +9,7 @@ from typing import TypeAlias
 from fedvault.consensus.events import RoundReserved
 from fedvault.errors import DurabilityError, FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.encoding import decode, encode
-from fedvault.formats.statements import SignedStatement
+from fedvault.formats.requests import ReserveRound
 from fedvault.ledger.authorization import check_round_open, check_sender
 from fedvault.ledger.chain import Ledger
 from fedvault.network.turns import run_outside_turns
@@ -42,9 +42,9 @@ class Reservations:
         self._fingerprints = dict(self._stored)
         self._rounds: set[tuple[str, int]] = set()
 
-    async def reserve_round(self, sender: bytes, signed: SignedStatement) -> bool:
-        """Return whether `signed` has the reserved fingerprint. Raise RefusedError if it may not reserve."""
-        statement = signed.statement
+    async def reserve_round(self, sender: bytes, request: ReserveRound) -> bool:
+        """Return whether no other fingerprint is reserved. Raise RefusedError if `sender` may not reserve."""
+        signed, statement = request.signed, request.signed.statement
         head = self._ledger.head.for_task(statement.task)
         member = head.config.get_trainer(statement.member)
         identity = head.config.identities.get(sender)
@@ -53,10 +53,12 @@ class Reservations:
         check_sender(self._ledger.genesis, head.config, signed)
         check_round_open(head.state.round, statement.round_number)
         slot = statement.task, statement.round_number, statement.member
-        if self._fingerprints.setdefault(slot, statement.fingerprint) != statement.fingerprint:
+        if self._fingerprints.get(slot, statement.fingerprint) != statement.fingerprint:
             return False
         self._add_event(RoundReserved(statement.round_id, statement.member))
-        await run_outside_turns(self._store_reservation(slot))
+        if not request.is_dry_run:
+            self._fingerprints[slot] = statement.fingerprint
+            await run_outside_turns(self._store_reservation(slot))
         return True
 
     async def _store_reservation(self, slot: Slot) -> None:

@@ -285,9 +285,9 @@ class Validator:
                     await self._queries.wait_for_height(min_height)
                     ledger_index = await self._driver.submit_record(sender, record)
                     return prover.create_record_proof(ledger, ledger_index, epoch)
-                case requests.ReserveRound(signed, min_height):
+                case requests.ReserveRound(min_height=min_height):
                     await self._queries.wait_for_height(min_height)
-                    return await self._reservations.reserve_round(sender, signed)
+                    return await self._reservations.reserve_round(sender, request)
                 case requests.ReportAbsence() | requests.ReportOverdue():
                     return await self._absences.answer_report(sender, request)
                 case requests.ProbeOwnServers(timeout_ms):
