@@ -16,7 +16,7 @@ from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.deferred_timeouts import defer_timeouts, defer_timeouts_to_stage
-from tests.support.interrupted_submissions import submit_until_reserved
+from tests.support.interrupted_submissions import CrashError, submit_until_reserved
 from tests.support.storage import list_shard_files, locate_shards, set_node_states
 
 MEMBER = "member-00"
@@ -60,6 +60,22 @@ def test_outage_neither_binds_the_member_nor_uses_up_its_quota(cluster, role, st
     certificate = cluster.get_client(MEMBER).submit_update(updates[-1], 1, timeout=TIMEOUT)
     assert certificate.fingerprint == get_fingerprint(cluster, updates[-1])
     assert cluster.get_client().list_evidence() == []
+
+
+def test_crashes_during_the_uploads_of_many_adapters_do_not_lock_the_member_out(cluster):
+    updates = [cluster.create_update(MEMBER, seed) for seed in range(2 * MAX_UNCERTIFIED_SHARDS_PER_MEMBER)]
+    client, complete_upload = cluster.get_client(MEMBER), Upload.complete
+
+    async def upload_and_crash(upload, config):
+        await complete_upload(upload, config)
+        raise CrashError
+
+    for update in updates[:-1]:
+        with mock.patch.object(Upload, "complete", upload_and_crash), pytest.raises(CrashError):
+            client.submit_update(update, 1, timeout=TIMEOUT)
+    assert get_refusal(cluster, updates[-1], 1).code == "conflict"
+    assert client.get_update(1, MEMBER).fingerprint == get_fingerprint(cluster, updates[2])
+    assert not list(cluster.get_home(MEMBER).glob("training/*/kept-update-*"))
 
 
 @pytest.mark.parametrize("event", ["none", "key_rotation"])

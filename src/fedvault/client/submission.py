@@ -7,6 +7,7 @@ from functools import partial
 
 from fedvault.client.disclosure import check_earlier_use, check_near_copies, record_sketch
 from fedvault.client.interrupted_updates import fetch_interrupted_update
+from fedvault.client.kept_updates import UpdateKeeper
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.parents import (
     check_named_parents,
@@ -72,7 +73,7 @@ class Submission:
             session.home.name, round_number, update.fingerprints, lacks_parent=not update.origin.parents
         )
         self.signed: SignedUpdate | None = None
-        self._is_record_sent = False
+        self._is_record_sent, self._keeper = False, UpdateKeeper(session)
         # Whether the ledger has certified the update before, and whether the home has begun an upload.
         self._is_repeated_update = self._is_repeated_upload = False
 
@@ -95,6 +96,8 @@ class Submission:
                     if other := self.find_other_reservation():
                         await self._complete_other_update(other)
                         continue
+                    if await self.submit_kept_update():
+                        continue
                     await self._share_parent_key()
                     await asyncio.to_thread(record_sketch, self.session, self.update)
                     self.signed = await self.sign_update()
@@ -106,7 +109,10 @@ class Submission:
 
     async def _confirm_saved(self, proof: RecordProof, head: Head | None) -> Certificate:
         encoded = self.signed.encoded if self.signed else None
-        return await confirm_saved(self.session, self.update, proof, encoded, head)
+        certificate = await confirm_saved(self.session, self.update, proof, encoded, head)
+        if certificate.round_number == self.head.state.round.number:
+            self._keeper.remove_kept_update()
+        return certificate
 
     async def _wait_for_block(self, stage: str) -> None:
         set_stage(stage, "unavailable")
@@ -165,6 +171,21 @@ class Submission:
                 return await self._confirm_head()
         raise RefusedError(f"{subject}; {advice}", "conflict")
 
+    async def submit_kept_update(self) -> bool:
+        """Return whether the home keeps another update for the round, which is then saved or discarded."""
+        kept = self._keeper.read_kept_update(self.head.state.round)
+        if (
+            not kept
+            or kept.fingerprint == self.update.fingerprint
+            or read_reservation(self.session.home, self.round_id)
+        ):
+            return False
+        with suppress(RefusedError, InvalidInputError):
+            await Submission(self.session, self.head, kept, self.state.round_number).run()
+        self._keeper.remove_kept_update()
+        await self._confirm_head()
+        return True
+
     async def sign_update(self) -> SignedUpdate:
         """Run every check, and sign the upload authorization, which binds the member to nothing."""
         session, head, update = self.session, self.head, self.update
@@ -210,6 +231,9 @@ class Submission:
                 await dry_run
                 set_stage(UPLOAD_STAGE)
                 await signed.upload.resume(self.ledger.head.config)
+                await asyncio.to_thread(
+                    self._keeper.record_repeated_upload, self.head.state.round, self.update
+                )
             set_stage(UPLOAD_STAGE)
             await signed.upload.complete(self.ledger.head.config)
             set_stage(RESERVATION_STAGE, "no_quorum")

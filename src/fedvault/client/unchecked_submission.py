@@ -24,6 +24,9 @@ class _UncheckedSubmission(Submission):
     def find_other_reservation(self) -> None:
         return None
 
+    async def submit_kept_update(self) -> bool:
+        return False
+
     async def sign_update(self) -> SignedUpdate:
         # The record keeps a later checked submission from conflicting with this one.
         reserve_round(self.session.home, self.round_id, self.update.fingerprint)

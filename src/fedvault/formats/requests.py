@@ -438,13 +438,17 @@ class StoreShard(Struct, frozen=True, tag="store_shard"):
 class ListShards(Struct, frozen=True, tag="list_shards"):
     """A request for the shards of `blob` that a storage node has durably, certified or not.
 
-    From the organization that sends the update, or from an aggregator for a model. Reply: ShardIndexes.
+    From the organization that sends the update, or from an aggregator for a model. Reply: ShardListing.
     """
 
     blob: Blob
 
 
-ShardIndexes: TypeAlias = Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_SHARD_COUNT)]
+class ShardListing(Struct, frozen=True):
+    """With `is_full`, the node has no shard of the blob, and lacks the capacity for one."""
+
+    indexes: Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_SHARD_COUNT)]
+    is_full: bool = False
 
 
 class ReadShard(Struct, frozen=True, tag="read_shard"):

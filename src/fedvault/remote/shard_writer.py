@@ -76,7 +76,7 @@ class Upload:
     receipts: dict[int, Receipt] = field(default_factory=dict)
     # The owners of discarded receipts. Their nodes rank last, since each could invalidate its receipt too.
     _avoided_members: set[str] = field(default_factory=set)
-    # After `resume`: by node id, the shard indexes that each node that answered has.
+    # After `resume`: by node id, the shard indexes that each node that answered has, unless it is full.
     _stored_indexes: dict[int, set[int]] | None = None
 
     def _check_receipt(self, config: Config, shard_index: int, receipt: Receipt) -> None:
@@ -99,7 +99,7 @@ class Upload:
         A node takes only a few uncertified shards of a member. So nothing more may be sent, and this raises
         UnavailableError, while the nodes that answer cannot hold the whole blob.
         """
-        header = self.blob.header
+        header, full_nodes = self.blob.header, set[int]()
 
         def count_slots(node_ids: Iterable[int]) -> int:
             holders = list_holders(self.receipts.values())
@@ -107,19 +107,22 @@ class Upload:
             return len(holders) + len(select_nodes(config, self.storage, holders, node_ids, missing_count))
 
         self.discard_invalid_receipts(config)
-        stored = self._stored_indexes = await find_stored_shards(
+        stored = await find_stored_shards(
             self.transfers.pool,
             (node for node in config.nodes.values() if node.state == "active"),
             self.blob,
-            lambda node_ids: count_slots(node_ids) == header.code.shard_count,
+            lambda indexes: count_slots(indexes.keys() - full_nodes) == header.code.shard_count,
+            full_nodes,
         )
+        self._stored_indexes = {key: item for key, item in stored.items() if key not in full_nodes}
         for shard_index, receipt in list(self.receipts.items()):
             if shard_index not in stored.get(receipt.node_id, {shard_index}):
                 del self.receipts[shard_index]
-        if (slot_count := count_slots(stored)) < header.code.shard_count:
+        if (slot_count := count_slots(self._stored_indexes)) < header.code.shard_count:
             raise UnavailableError(
                 f"the storage nodes that answer can take {slot_count} of the {header.code.shard_count} "
-                f"shards of {describe_blob(header)}"
+                f"shards of {describe_blob(header)}; {len(full_nodes)} are full",
+                "no_capacity" if count_slots(stored) == header.code.shard_count else "unavailable",
             )
 
     async def _store_shard(self, config: Config, source: Source) -> None:

@@ -8,7 +8,7 @@ from typing import Any
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Config, StorageNode
-from fedvault.formats.requests import ListShards, ShardIndexes
+from fedvault.formats.requests import ListShards, ShardListing
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS
 from fedvault.runtime.tasks import start_tasks
@@ -36,8 +36,8 @@ async def _run_calls(
             _, pending = await asyncio.wait(pending, timeout=seconds)
 
 
-async def _list_shards(pool: ConnectionPool, node: StorageNode, blob: Blob) -> set[int]:
-    return set(await pool.call(node.endpoint, ListShards(blob), ShardIndexes, timeout=PROBE_TIMEOUT_SECONDS))
+async def _list_shards(pool: ConnectionPool, node: StorageNode, blob: Blob) -> ShardListing:
+    return await pool.call(node.endpoint, ListShards(blob), ShardListing, timeout=PROBE_TIMEOUT_SECONDS)
 
 
 async def find_stored_shards(
@@ -45,13 +45,20 @@ async def find_stored_shards(
     nodes: Iterable[StorageNode],
     blob: Blob,
     is_sufficient: Callable[[dict[int, set[int]]], bool],
+    full_nodes: set[int] | None = None,
 ) -> dict[int, set[int]]:
-    """Return, by node id, the shard indexes of `blob` on each of `nodes` that answers."""
+    """Return, by node id, the shard indexes of `blob` on each of `nodes` that answers.
+
+    The id of each node that lacks the capacity for a shard is added to `full_nodes`.
+    """
     indexes: dict[int, set[int]] = {}
 
     async def ask_node(node: StorageNode) -> None:
         with suppress(FedvaultError):
-            indexes[node.node_id] = await _list_shards(pool, node, blob)
+            listing = await _list_shards(pool, node, blob)
+            indexes[node.node_id] = set(listing.indexes)
+            if listing.is_full and full_nodes is not None:
+                full_nodes.add(node.node_id)
 
     await _run_calls(map(ask_node, nodes), lambda: is_sufficient(indexes))
     return indexes
@@ -73,7 +80,7 @@ async def confirm_shards(
 
     async def confirm_shard(shard_index: int, node: StorageNode) -> None:
         with suppress(FedvaultError):
-            if shard_index not in await _list_shards(pool, node, blob):
+            if shard_index not in (await _list_shards(pool, node, blob)).indexes:
                 missing.add(shard_index)
                 await send(node, shard_index)
             confirmed.add(shard_index)

@@ -10,6 +10,7 @@ import pytest
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
+from fedvault.formats.requests import ShardListing
 from fedvault.remote.shard_writer import Upload
 from fedvault.remote.stored_shards import GRACE_SECONDS, confirm_shards
 from fedvault.remote.transfers import Transfers
@@ -28,6 +29,7 @@ class Store:
         self.config, self.blob = head.config, self.consortium.create_blob(head, "member-00", bytes(32))
         self.node_ids = {node.endpoint: node_id for node_id, node in self.config.nodes.items()}
         self.indexes, self.down_nodes, self.silent_nodes = defaultdict(set), set(), set()
+        self.full_nodes = set()
 
     async def reach_node(self, node_id):
         await asyncio.sleep(0.01)
@@ -38,7 +40,8 @@ class Store:
 
     async def list_shards(self, endpoint, request, reply_type, timeout):
         await self.reach_node(self.node_ids[endpoint])
-        return tuple(self.indexes[self.node_ids[endpoint]])
+        node_id = self.node_ids[endpoint]
+        return ShardListing(tuple(self.indexes[node_id]), node_id in self.full_nodes)
 
     async def store_shard(self, node, shard_index):
         await self.reach_node(node.node_id)
@@ -124,3 +127,11 @@ def test_silent_holders_delay_the_confirmation_by_the_grace_period_and_do_not_co
     count, seconds = run_in_virtual_time(confirmation)
     assert count == store.count_shards() == code.data_shards
     assert seconds == pytest.approx(GRACE_SECONDS, abs=0.1)
+
+
+def test_repeated_upload_sends_nothing_while_too_many_nodes_are_full():
+    store = Store()
+    store.full_nodes = set(sorted(store.config.nodes)[store.blob.header.code.shard_count - 1 :])
+    with pytest.raises(UnavailableError) as caught:
+        run_in_virtual_time(store.repeat_upload())
+    assert (caught.value.code, store.count_shards()) == ("no_capacity", 0)

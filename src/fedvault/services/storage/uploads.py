@@ -11,7 +11,7 @@ from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import PullModelShard
-from fedvault.formats.requests import StoreShard
+from fedvault.formats.requests import ShardListing, StoreShard
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.statements import SignedStatement
 from fedvault.formats.storage_requests import StoreRepairedShard
@@ -168,8 +168,8 @@ class Uploads:
         is_cached = node.cache.get(claim.blob, claim.shard_index) is not None
         return is_cached and node.files.get_size(key) == compute_file_size(claim.blob.header)
 
-    def list_shards(self, peer: Identity, blob: Blob) -> tuple[int, ...]:
-        """Return the index of each shard of `blob` whose file is durable, and not known to be damaged."""
+    def list_shards(self, peer: Identity, blob: Blob) -> ShardListing:
+        """List the index of each shard of `blob` whose file is durable, and not known to be damaged."""
         node, header = self._node, blob.header
         if not (peer.role == "aggregator" if header.is_model else peer.organization == header.member):
             raise RefusedError(f"{peer.name} is not the sender of {describe_blob(header)}")
@@ -178,8 +178,13 @@ class Uploads:
         if assignment and assignment.entry.blob == blob:
             keys = [] if assignment.is_damaged else [assignment.key]
         size = compute_file_size(header)
-        return tuple(
+        indexes = tuple(
             key.shard_index for key in keys if key not in self._writing and node.files.get_size(key) == size
+        )
+        purpose: Purpose = "model" if header.is_model else "update"
+        # An upload empties the trash if it needs the space.
+        return ShardListing(
+            indexes, not (indexes or node.quota.trash_bytes or node.quota.has_capacity(size, purpose))
         )
 
     async def admit(self, peer: Identity, request: UploadRequest, length: int) -> memoryview:
