@@ -21,7 +21,7 @@ from fedvault.ledger.heads import Head
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.certification import certify_blob, check_authorization
 from fedvault.remote.shard_writer import Upload
-from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, compute_transfer_timeout
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import encode_payload
 from fedvault.shards.geometry import Geometry
@@ -71,8 +71,10 @@ async def send_shard(
     on_sent: Callable[[], None] | None = None,
 ) -> Receipt:
     request, shard = requests.StoreShard(authorization, index, encoded.table), encoded.shards[index]
-    timeout = compute_transfer_timeout(len(shard))
-    return await pool.call(node.endpoint, request, Receipt, body=shard, on_sent=on_sent, timeout=timeout)
+    timeout, byte_rate = compute_transfer_timeout(len(shard)), MIN_HOLDER_BYTES_PER_SECOND
+    return await pool.call(
+        node.endpoint, request, Receipt, body=shard, on_sent=on_sent, timeout=timeout, min_byte_rate=byte_rate
+    )
 
 
 def encode_update(session: Session, head: Head, update: NewUpdate, round_id: RoundId) -> EncodedUpdate:

@@ -1,6 +1,7 @@
 """The client side of one session: its pending calls, and what its failure says about the server."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -16,7 +17,7 @@ from fedvault.network.connection import Connection
 from fedvault.network.data_connections import DataConnectionLimit, DataConnections
 from fedvault.network.frames import get_byte_view
 from fedvault.network.incoming_body import IncomingBody
-from fedvault.network.limits import SEGMENT_BYTES, Limits
+from fedvault.network.limits import Limits
 from fedvault.network.proxy import find_proxy, open_tunnel
 from fedvault.network.resolver import Resolver
 from fedvault.network.session import ControlConnection
@@ -73,6 +74,9 @@ class PendingCall(asyncio.Future[bytes]):
     body_bytes: int
     payload: bytes | None
     reply_time: float
+    timer: asyncio.TimerHandle | None = None
+    # The session's count of body bytes by which a correct server has delivered this call's.
+    end_bytes: float = math.inf
 
     def cancel(self, msg: Any = None) -> bool:
         # Task.cancel calls this synchronously, so the buffers are free before the task has resumed.
@@ -199,9 +203,9 @@ class ClientConnection(ControlConnection):
         """The kernel measures only the way to a proxy. A TLS 1.3 handshake takes one whole round trip."""
         return self._tunnel_round_trip or super().read_round_trip()
 
-    def read_segment_bytes(self) -> int:
-        """The segments beyond a proxy are unknown."""
-        return SEGMENT_BYTES if self._tunnel_round_trip else super().read_segment_bytes()
+    def compute_connection_count(self, body_bytes: int) -> int:
+        """A proxy may limit a host's tunnels, and data connections would then lock out other sessions."""
+        return super().compute_connection_count(body_bytes) if self._tunnel_time is None else 1
 
     def handle_close(self, error: FedvaultError) -> None:
         peer, limits, now = self._peer, self.limits, self.loop.time()
@@ -262,6 +266,8 @@ class ClientConnection(ControlConnection):
         """Stop using the buffers of `call`."""
         if self._calls.pop(call.call_id, None) is None:
             return
+        if call.timer:
+            call.timer.cancel()
         if cancel_remote:
             self.send_frame(frames.CANCEL, call.call_id)
         if call.body_bytes:
@@ -275,7 +281,28 @@ class ClientConnection(ControlConnection):
         if not call.done():
             call.set_exception(error)
 
-    def expire_call(self, call: PendingCall, timeout: float) -> None:
+    def _count_delivered_bytes(self) -> int:
+        return self._peer.received_body_bytes + self._peer.sent_body_bytes
+
+    def set_deadline(
+        self, call: PendingCall, deadline: float, timeout: float, min_byte_rate: float = math.inf
+    ) -> None:
+        if not call.done():
+            arguments = call, timeout, min_byte_rate, self._count_delivered_bytes()
+            call.timer = self.loop.call_at(deadline, self._check_deadline, *arguments)
+
+    def _check_deadline(
+        self, call: PendingCall, timeout: float, min_byte_rate: float, previous_bytes: int
+    ) -> None:
+        """Only the bodies in progress at the first deadline extend it, so a server cannot starve one call."""
+        if call.body_bytes and min_byte_rate < math.inf:
+            for connection in (self, *self.data_connections.values()):
+                connection.read_below_watermark()
+            delivered_bytes = self._count_delivered_bytes()
+            call.end_bytes = min(call.end_bytes, delivered_bytes + self._body_bytes)
+            if previous_bytes + min_byte_rate * timeout <= delivered_bytes <= call.end_bytes:
+                self.set_deadline(call, self.loop.time() + timeout, timeout, min_byte_rate)
+                return
         self.fail_call(call, create_timeout_error(self._peer.address, timeout))
 
     def handle_frame(self, kind: int, call_id: int, payload: bytes, body_length: int) -> None:

@@ -1,6 +1,7 @@
 """The client side: calls and notifications, multiplexed on one kept session per endpoint."""
 
 import asyncio
+import math
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -136,6 +137,7 @@ class ConnectionPool:
         body: Buffer = b"",
         into: memoryview | None = None,
         timeout: float | None = None,
+        min_byte_rate: float = math.inf,
         on_sent: Callable[[], object] | None = None,
     ) -> T: ...
 
@@ -149,6 +151,7 @@ class ConnectionPool:
         body: Buffer = b"",
         into: memoryview | None = None,
         timeout: float | None = None,
+        min_byte_rate: float = math.inf,
         on_sent: Callable[[], object] | None = None,
     ) -> Any: ...
 
@@ -161,6 +164,7 @@ class ConnectionPool:
         body: Buffer = b"",
         into: memoryview | None = None,
         timeout: float | None = None,
+        min_byte_rate: float = math.inf,
         on_sent: Callable[[], object] | None = None,
     ) -> Any:
         """Send `request` and `body`, and return the reply, whose body must exactly fill `into`.
@@ -169,13 +173,18 @@ class ConnectionPool:
         again. Raise the handler's FedvaultError, or UnavailableError for a transport failure, a malformed
         reply or (with code `timeout`) after `timeout` seconds. A call is repeated only if it has no `body`
         and the server refuses the key while another is untried.
+
+        The `timeout` of a call with a body starts again if the server's bodies, which share one queue, have
+        advanced at `min_byte_rate` during it.
         """
         payload = frames.encode_message(request)
         deadline = None if timeout is None else asyncio.get_running_loop().time() + timeout
         first_refusal = None
         while True:
             try:
-                reply = await self._send_call(endpoint, payload, body, into, timeout, deadline, on_sent)
+                reply = await self._send_call(
+                    endpoint, payload, body, into, timeout, deadline, min_byte_rate, on_sent
+                )
                 break
             except KeyRefusedError as error:
                 if len(body):
@@ -199,6 +208,7 @@ class ConnectionPool:
         into: memoryview | None,
         timeout: float | None,
         deadline: float | None,
+        min_byte_rate: float,
         on_sent: Callable[[], object] | None,
     ) -> bytes:
         connection = self._get_connection(self.get_peer(endpoint))
@@ -210,19 +220,17 @@ class ConnectionPool:
                 raise create_timeout_error(endpoint.address, timeout) from None
         else:
             await connection.call_slots.acquire()
-        call = timer = None
+        call = None
         try:
             call = connection.start_call(payload, body, into, on_sent)
             if deadline is not None:
-                timer = connection.loop.call_at(deadline, connection.expire_call, call, timeout or 0.0)
+                connection.set_deadline(call, deadline, timeout or 0.0, min_byte_rate)
             return await call
         finally:
             # A failed future references this frame through its traceback. The cycle would keep the caller's
             # buffers alive until the next garbage collection.
             call = None
             connection.call_slots.release()
-            if timer is not None:
-                timer.cancel()
 
     def notify(self, endpoint: EndpointLike, message: object) -> None:
         """Queue a one-way `message`, or its encoding if it is `bytes`. Notifications keep their order.
@@ -289,13 +297,10 @@ class ConnectionPool:
         if connection is None or not connection.is_established:
             raise UnavailableError(f"{endpoint.address}: no established connection")
         call = connection.start_call(b"", b"", None, None, frames.ECHO)
-        timer = connection.loop.call_later(timeout, connection.expire_call, call, timeout)
+        connection.set_deadline(call, connection.loop.time() + timeout, timeout)
         send_time = time.monotonic()
         connection.flush()
-        try:
-            payload = await call
-        finally:
-            timer.cancel()
+        payload = await call
         if len(payload) != frames.CLOCK.size:
             raise UnavailableError(f"{endpoint.address}: an echo has {len(payload)} bytes")
         return send_time, frames.CLOCK.unpack(payload)[0] / 1e9, call.reply_time

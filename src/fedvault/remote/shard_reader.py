@@ -10,7 +10,7 @@ from fedvault.formats.blobs import Blob, BlobHeader, get_parts
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.state import BlobEntry
-from fedvault.remote.transfers import Transfers, compute_transfer_timeout
+from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, Transfers, compute_transfer_timeout
 from fedvault.runtime.tasks import gather_all
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import decode_stripes
@@ -73,6 +73,7 @@ class ShardReader:
     """
 
     fails_early = False
+    min_byte_rate: float = MIN_HOLDER_BYTES_PER_SECOND
 
     def __init__(self, transfers: Transfers, consortium_id: bytes) -> None:
         self._transfers, self._consortium_id = transfers, consortium_id
@@ -106,7 +107,10 @@ class ShardReader:
         """Return the unverified reply, and its body of `size` bytes."""
         data, message = self.allocate_buffer(size), self.wrap_request(source, request)
         timeout = compute_transfer_timeout(size)
-        return await self._transfers.pool.call(source.peer, message, bytes, into=data, timeout=timeout), data
+        reply = await self._transfers.pool.call(
+            source.peer, message, bytes, into=data, timeout=timeout, min_byte_rate=self.min_byte_rate
+        )
+        return reply, data
 
     async def run_job(
         self,

@@ -20,12 +20,14 @@ from fedvault.transfers.scheduler import DOWNLOAD, Direction, Job, Scheduler, So
 T = TypeVar("T")
 
 MIN_TRANSFER_BYTES_PER_SECOND = 100_000
+# A holder's transfers outlast their timeout at this rate, because many can share either end's slow link.
+MIN_HOLDER_BYTES_PER_SECOND = 5_000
 # The event loop rounds its timers to this resolution.
 TIMER_RESOLUTION_SECONDS = 0.001
 
 
 def compute_transfer_timeout(byte_count: int) -> float:
-    """Return the time after which a transfer has failed. The scheduler replaces a slow one much sooner."""
+    """Return the timeout of a transfer. The scheduler replaces a slow one much sooner."""
     return 20.0 + byte_count / MIN_TRANSFER_BYTES_PER_SECOND
 
 

@@ -1,8 +1,8 @@
 """The limit on the bytes that a process has outstanding on the local link, in one direction (journal/680).
 
-The limit grows while the link's queue is short, however slow the connections are, and shrinks only while the
-queue is long. Each traffic class accepts a shorter queue than the one before it. All processes on a link see
-the same queue, so they keep that order without a message.
+The limit grows while the link's queue is short, and shrinks only while the queue is long. Each traffic class
+accepts a shorter queue than the one before it. All processes on a link see the same queue, so they keep that
+order without a message.
 """
 
 from enum import IntEnum
@@ -22,6 +22,8 @@ TARGET_DELAY_SECONDS = dict(zip(TrafficClass, (0.03, 0.025, 0.012, 0.008), stric
 # Other applications can keep the queue long. A class may always have this much outstanding.
 MIN_LIMIT_BYTES = dict(zip(TrafficClass, (8e6, 6e6, 2e6, 2e6), strict=True))
 INITIAL_LIMIT_BYTES, MAX_LIMIT_BYTES = 16e6, 256e6
+# A full link may drop packets without a long queue, so the limit grows only to the bytes of this duration.
+MAX_BACKLOG_SECONDS = 4.0
 INITIAL_BYTE_RATE = 125e6
 # The time constant of the measured rate.
 RATE_SECONDS = 0.1
@@ -60,7 +62,7 @@ class LinkLimit:
         if error > 0:
             # Transfers then start at the link's rate or above, although those in slow start deliver little.
             self._capacity = max(self._capacity, rate)
-            limit += error * seconds * self._capacity
+            limit = max(limit, min(limit + error * seconds * self._capacity, MAX_BACKLOG_SECONDS * rate))
         else:
             self._capacity = _move_towards(self._capacity, rate, seconds, CAPACITY_SECONDS)
             limit = _move_towards(limit, 0.0, -error * seconds, CAPACITY_SECONDS)

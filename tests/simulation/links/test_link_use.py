@@ -4,7 +4,7 @@ import statistics
 
 import pytest
 
-from fedvault.transfers.link_limit import LinkLimit, TrafficClass
+from fedvault.transfers.link_limit import INITIAL_LIMIT_BYTES, LinkLimit, TrafficClass
 from tests.simulation.links.model import Link, Network, Process, add_model_download, add_update_reads
 
 
@@ -64,3 +64,12 @@ def test_slow_third_of_the_relays_delays_a_download_by_less_than_1500_ms():
         add_model_download(process)
         durations.append(link.run_jobs(process))
     assert max(durations) < durations[0] + 1.5
+
+
+@pytest.mark.parametrize("link_mbit", [5, 20])
+def test_limit_stays_small_on_a_slow_link_with_a_short_queue(link_mbit):
+    link = Link(Network(link_mbit, queue_seconds=0.005))
+    add_update_reads(process := Process(link, TrafficClass.ROUND), 20)
+    while link.now < 10:
+        link.advance_step()
+        assert process.scheduler.limit.get_bytes(TrafficClass.ROUND) <= INITIAL_LIMIT_BYTES

@@ -73,7 +73,7 @@ class MeasuredUpdate:
         reply.on_sent()
         return reply.value, reply.body
 
-    async def _call_peer(self, endpoint, request, reply_type, into, timeout):
+    async def _call_peer(self, endpoint, request, reply_type, into, timeout, min_byte_rate):
         """Each of `lies` changes one reply with chunks."""
         reply = await self.send_request(self.view.machine.organization, request)
         value, into[:] = self.lies.pop()(*reply) if self.lies and into else reply

@@ -21,7 +21,7 @@ SLOW_SHARD_COUNT, SLOW_REPLY_SECONDS, REPLY_SECONDS = 3, 10, 0.05
 class Pool(UnmeasuredPool):
     """The sender's node serves SLOW_SHARD_COUNT shards slowly, and never the others."""
 
-    async def call(self, endpoint, request, response_type, *, into, timeout):
+    async def call(self, endpoint, request, response_type, *, into, timeout, min_byte_rate):
         is_served = request.shard_index < SLOW_SHARD_COUNT
         await asyncio.sleep(
             REPLY_SECONDS if endpoint != SENDER_NODE else SLOW_REPLY_SECONDS if is_served else 3600

@@ -22,7 +22,7 @@ def read_shards(silent_indexes, read_count=1):
     requests = {}
 
     class Pool(UnmeasuredPool):
-        async def call(self, endpoint, request, response_type, *, into, timeout):
+        async def call(self, endpoint, request, response_type, *, into, timeout, min_byte_rate):
             requests.setdefault(read_loop_time(), []).append(request.shard_index)
             await (asyncio.Event().wait() if request.shard_index in silent_indexes else asyncio.sleep(0.01))
             return b""
@@ -58,7 +58,7 @@ def test_table_and_chunks_are_requested_at_once():
     table = (hash_chunk(bytes(geometry.chunk_bytes)) * 14).ljust(geometry.table_bytes, b"\0")
     blob = Blob(BLOB.header, compute_shard_root(bytes(32), BLOB.header, table))
 
-    async def call(endpoint, request, response_type, *, into, timeout):
+    async def call(endpoint, request, response_type, *, into, timeout, min_byte_rate):
         request_times.append(read_loop_time())
         await asyncio.sleep(0.02 if request.include_table else 0.01)
         return table if request.include_table else b""
@@ -76,7 +76,7 @@ def test_certified_holders_replace_an_announced_one_at_once():
     """Without that, the stalled transfers would be late only after MIN_STALL_SECONDS."""
     announced = Endpoint("sender:1", bytes(32))
 
-    async def call(endpoint, request, response_type, *, into, timeout):
+    async def call(endpoint, request, response_type, *, into, timeout, min_byte_rate):
         await (asyncio.Event().wait() if endpoint == announced else asyncio.sleep(0.01))
         return b""
 

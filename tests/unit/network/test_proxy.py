@@ -8,7 +8,6 @@ import pytest
 
 from fedvault.errors import UnavailableError
 from fedvault.local_cluster.ports import reserve_ports
-from fedvault.network.limits import MAX_DATA_CONNECTIONS
 from fedvault.network.proxy import MAX_RESPONSE_BYTES, PROXY_VARIABLE, SHARED_PROXY_VARIABLES, find_proxy
 from fedvault.runtime.tasks import run_with_timeout
 from tests.support.http_proxy import PASSWORD, USER, requires_tinyproxy, run_tinyproxy
@@ -18,7 +17,6 @@ from tests.unit.network.support import (
     Echo,
     Transfer,
     create_endpoint,
-    join_data_connections,
     run_async,
     start_pair,
 )
@@ -107,15 +105,16 @@ async def test_calls_pass_through_the_tunnel(monkeypatch, tmp_path, ports):
 
 @requires_tinyproxy
 @run_async
-async def test_each_data_connection_has_its_own_tunnel(monkeypatch, tmp_path, ports):
+async def test_large_transfer_takes_no_further_tunnel(monkeypatch, tmp_path, ports):
     service, into = Service(), bytearray(len(DATA))
     with run_tinyproxy(tmp_path, "127.0.0.1", next(ports)) as proxy:
         monkeypatch.setenv(PROXY_VARIABLE, proxy.url)
-        async with start_pair(service, STRIPED_LIMITS, **service.options) as (pool, endpoint, server):
-            await join_data_connections(pool, endpoint, server)
+        async with start_pair(service, STRIPED_LIMITS, **service.options) as (pool, endpoint, _):
+            await pool.connect(endpoint, len(DATA))
+            assert not pool.get_peer(endpoint).connection.opener.connections
             await pool.call(endpoint, Transfer(), None, body=DATA, into=memoryview(into))
         assert into == DATA
-        assert proxy.list_tunnels() == [endpoint.address] * (1 + MAX_DATA_CONNECTIONS)
+        assert proxy.list_tunnels() == [endpoint.address]
 
 
 @requires_tinyproxy

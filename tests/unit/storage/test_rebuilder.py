@@ -33,7 +33,7 @@ def rebuild_own_shard(directory, size, wrong_indexes, wrong_stripe):
     geometry = Geometry(header)
     assert geometry.stripes == STRIPES
 
-    async def call(endpoint, request, response_type, into, timeout):
+    async def call(endpoint, request, response_type, into, timeout, min_byte_rate):
         shard = bytearray(shards[request.shard_index])
         shard[wrong_stripe * geometry.chunk_bytes] ^= request.shard_index in wrong_indexes
         into[:] = shard[request.first_stripe * geometry.chunk_bytes :][: len(into)]
@@ -64,7 +64,7 @@ def test_rebuild_fails_without_waiting_for_a_source_that_cannot_suffice(tmp_path
     header = BlobHeader(1, "member-00", 30_000, Code(2, 2, 4096))
     blob, node = encode_blob(GENESIS.consortium_id, header, bytes(header.length))[0], create_node(tmp_path)
 
-    async def call(endpoint, request, response_type, into, timeout):
+    async def call(endpoint, request, response_type, into, timeout, min_byte_rate):
         await asyncio.sleep(timeout if request.shard_index == 0 else 0)
         raise UnavailableError("no answer" if request.shard_index == 0 else "the shard is missing")
 
@@ -80,7 +80,7 @@ def test_slow_repair_reads_do_not_block_the_round(tmp_path):
     assignment = Assignment(BlobEntry(0, bytes(32), blob, tuple(range(8)), (0,) * 8), 0, True, 0)
     node, reads = create_node(tmp_path), []
 
-    async def call(endpoint, request, response_type, into, timeout):
+    async def call(endpoint, request, response_type, into, timeout, min_byte_rate):
         if request.stripe_count:
             reads.append(request)
             await asyncio.Event().wait()
@@ -115,7 +115,7 @@ def test_round_traffic_paces_the_queued_reads_and_finishes_the_oldest_blob_first
     async def call_function(function, *arguments):
         return function(*arguments)
 
-    async def call(endpoint, request, response_type, into, timeout):
+    async def call(endpoint, request, response_type, into, timeout, min_byte_rate):
         start_times.append((read_loop_time(), len(into)))
         await asyncio.sleep(0.01)
         if into:

@@ -1,6 +1,7 @@
 """An aggregator's two sources of a blob: its holders, and the other machines of a committee."""
 
 import asyncio
+import math
 import time
 from typing import NamedTuple
 
@@ -58,6 +59,9 @@ class PeerReader(AttemptReader):
 
     It verifies every chunk against the hash table, so a wrong one is that peer's failure.
     """
+
+    # An exclusion waits for this reader, so a lying peer must not extend its timeouts.
+    min_byte_rate = math.inf
 
     def __init__(self, transfers: Transfers, consortium_id: bytes, peers: Peers) -> None:
         super().__init__(transfers, consortium_id)

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
@@ -35,6 +36,8 @@ class _SourceReader(ShardReader):
     """The reads of one repair. `report` authorizes them if no shard has to move."""
 
     fails_early = True
+    # A holder that sends slowly would delay the repairs of other blobs.
+    min_byte_rate = math.inf
 
     def __init__(self, node: NodeContext, entry: BlobEntry, report: DamageReport | None) -> None:
         super().__init__(node.repair_downloads, node.consortium_id)
