@@ -1,7 +1,7 @@
 """Verified reads of updates and models."""
 
 import asyncio
-from collections.abc import Awaitable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
@@ -22,6 +22,7 @@ from fedvault.remote.keyring import try_content_keys
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.new_models import connect_sources, download_model, fetch_model_table
 from fedvault.remote.shard_reader import BlobSource, get_endpoints
+from fedvault.remote.transfers import MIN_TRANSFER_BYTES_PER_SECOND
 from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.geometry import Geometry
@@ -29,6 +30,8 @@ from fedvault.shards.keys import derive_content_key
 from fedvault.transfers.model_routes import ModelRoutes
 
 READ_RETRY_SECONDS = 0.5
+# Once a model is certified, its holders replace an early download that has stalled for this long.
+EARLY_STALL_SECONDS = 10.0
 
 
 class CertifiedModel(NamedTuple):
@@ -142,8 +145,24 @@ async def _wait_for_height(ledger: LedgerClient, height: int) -> None:
         await ledger.wait_for_head(height)
 
 
+async def _wait_for_early_download(
+    session: Session, download: "asyncio.Task[memoryview | None]"
+) -> memoryview | None:
+    """Return the result of `download`, or cancel it and return None once it stalls."""
+    while True:
+        min_bytes = session.pool.count_received_bytes() + MIN_TRANSFER_BYTES_PER_SECOND * EARLY_STALL_SECONDS
+        await asyncio.wait([download], timeout=EARLY_STALL_SECONDS)
+        if download.done():
+            return download.result()
+        if session.pool.count_received_bytes() < min_bytes:
+            download.cancel()
+            return None
+
+
 async def _download_model(
-    session: Session, located: requests.LocatedRecord, download: Awaitable[memoryview | None] | None = None
+    session: Session,
+    located: requests.LocatedRecord,
+    download: "asyncio.Task[memoryview | None] | None" = None,
 ) -> CertifiedModel:
     """Return the record's model. The session's head is then as new as the record's proof."""
     assert isinstance(located.proof.record, ModelRecord)
@@ -157,7 +176,7 @@ async def _download_model(
     height = located.proof.anchor.commit.header.height
     async with start_tasks(_wait_for_height(session.ledger, height)) as (head_read,):
         set_stage(f"reading {describe_blob(model.blob.header)}")
-        payload = await download if download else None
+        payload = await _wait_for_early_download(session, download) if download else None
         if payload is None:
             payload = await read_model_payload(session, model, located.holders)
         await head_read

@@ -276,6 +276,10 @@ class ConnectionPool:
         connection = peer.connection if peer else None
         return connection.read_round_trip() if connection and connection.is_established else 0.0
 
+    def count_received_bytes(self) -> int:
+        """Return the bytes of reply bodies from the peers that the pool has an entry for."""
+        return sum(peer.received_body_bytes for peer in self._peers.values())
+
     def iterate_quiet_peers(self) -> Iterator[Peer]:
         """Yield the connected peers without a body in either direction, the most recently used first.
 

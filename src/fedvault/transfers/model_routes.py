@@ -43,7 +43,8 @@ GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 def _list_committee_sources(config: Config, partition: Partition, rotation: int) -> list[Source]:
     """Return the partition's machines. Readers with different values of `rotation` prefer different ones."""
     endpoints = [machine.get_endpoint(config) for machine in partition.committee]
-    threshold = config.aggregator_threshold
+    # A suspension can leave a task with fewer machines, which pauses it.
+    threshold = min(config.aggregator_threshold, len(endpoints))
     active = [
         Source(0, endpoints[(rotation + index) % threshold], COMMITTEE_COST) for index in range(threshold)
     ]

@@ -179,3 +179,15 @@ def test_aggregators_replace_relays_that_are_all_faulty(behavior):
 def test_next_download_avoids_the_faulty_relays(faulty_relays, behavior):
     assert count_reads(faulty_relays, behavior)[behavior] > 0
     assert count_reads(faulty_relays, behavior, download_count=2)[behavior] == 0
+
+
+def test_task_with_too_few_aggregators_has_routes():
+    genesis, _ = create_routes(7)
+    names = list(genesis.config.active_aggregators)
+    members = [
+        replace(item, state="suspended") if item.name in names[2:] else item
+        for item in genesis.config.members
+    ]
+    config = replace(genesis.config, members=tuple(members))
+    assert len(config.active_aggregators) == 2 < config.aggregator_threshold
+    assert len(ModelRoutes(genesis, config, ()).plan_member_connections(names[0])) == 2

@@ -2,8 +2,9 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
 
-from fedvault.runtime.tasks import wait_at_most
+from fedvault.runtime.tasks import gather_all, wait_at_most
 from fedvault.services.validator import bootstrap
 from tests.support.consortium import create_genesis, get_key
 from tests.support.virtual_time import run_in_virtual_time
@@ -33,3 +34,26 @@ def test_source_that_sends_one_block_at_a_time_is_replaced(monkeypatch):
     )
     run_in_virtual_time(wait_at_most(fetch, 300))
     assert addresses == {endpoint.address for endpoint in config.validator_endpoints.values()}
+
+
+def test_every_source_is_asked_while_a_peer_sends_each_block_just_in_time(monkeypatch):
+    config, call = create_genesis(5).config, mock.AsyncMock(return_value=None)
+    ledger = SimpleNamespace(verifier=SimpleNamespace(epoch=0), is_catching_up=True)
+    replica = SimpleNamespace(
+        ledger=ledger,
+        is_ready=False,
+        validators=SimpleNamespace(own_index=0),
+        list_bootstrap_sources=lambda: config.validators,
+    )
+
+    async def send_blocks():
+        for height in range(1000):
+            ledger.head = SimpleNamespace(config=config, header=SimpleNamespace(height=height))
+            await asyncio.sleep(0.9 * bootstrap.STALL_SECONDS)
+
+    monkeypatch.setattr(bootstrap.ConnectionPool, "call", call)
+    fetch = bootstrap.fetch_blocks_when_stalled(replica, lambda: [get_key("member-00", "validator")], print)
+    run_in_virtual_time(wait_at_most(gather_all([send_blocks(), fetch]), 5.5 * bootstrap.MAX_SOURCE_SECONDS))
+    assert [item.args[0].address for item in call.call_args_list] == [
+        endpoint.address for endpoint in config.validator_endpoints.values()
+    ]

@@ -49,19 +49,24 @@ async def fetch_blocks_when_stalled(
     add_event: Callable[[Event], None],
     list_addresses: Callable[[], Sequence[str]] = tuple,
 ) -> None:
-    """Run forever. Act only while the head of `replica` does not advance."""
+    """Run forever. While the head of `replica` advances, ask one source in each MAX_SOURCE_SECONDS.
+
+    The only peer that the replica can reach may be faulty, and send each block just in time.
+    """
     ledger, loop = replica.ledger, asyncio.get_running_loop()
-    failure_count = 0
-    for attempt in count(2 * (replica.validators.own_index or 0)):
+    failure_count, attempts = 0, count(2 * (replica.validators.own_index or 0))
+    deadline = loop.time() + MAX_SOURCE_SECONDS
+    while True:
         head = ledger.head
         await asyncio.sleep(STALL_SECONDS)
         members = replica.list_bootstrap_sources()
-        if not members or ledger.head is not head:
-            failure_count = 0
+        failure_count = failure_count + 1 if members and ledger.head is head else 0
+        if not members or (ledger.head is not head and loop.time() < deadline):
             continue
-        if (failure_count := failure_count + 1) == WARNING_ATTEMPT_COUNT and not replica.is_ready:
+        head = ledger.head
+        if failure_count == WARNING_ATTEMPT_COUNT and not replica.is_ready:
             logger.warning("still recovering at height %d; %s", head.header.height, BOOTSTRAP_ADVICE)
-        address = _select_address(head.config, members, list_addresses(), attempt)
+        address = _select_address(head.config, members, list_addresses(), next(attempts))
         endpoint, deadline = Endpoint(address, ANY_SERVER_KEY), loop.time() + MAX_SOURCE_SECONDS
         for key in reversed(load_keys()):
             request = GetBlocks(head.header.height + 1, ledger.verifier.epoch, max_bytes=MAX_SYNC_BATCH_BYTES)
