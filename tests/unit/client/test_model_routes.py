@@ -185,9 +185,10 @@ def test_task_with_too_few_aggregators_has_routes():
     genesis, _ = create_routes(7)
     names = list(genesis.config.active_aggregators)
     members = [
-        replace(item, state="suspended") if item.name in names[2:] else item
+        replace(item, state="suspended") if item.name in names[1:] else item
         for item in genesis.config.members
     ]
-    config = replace(genesis.config, members=tuple(members))
-    assert len(config.active_aggregators) == 2 < config.aggregator_threshold
-    assert len(ModelRoutes(genesis, config, ()).plan_member_connections(names[0])) == 2
+    config = replace(genesis.config, members=tuple(members), members_aggregate=True)
+    assert len(config.active_aggregators) == 1 < config.aggregator_threshold
+    peers = ModelRoutes(genesis, config, ()).plan_member_connections(names[0])
+    assert config.active_aggregators[names[0]].endpoint in peers
