@@ -127,7 +127,9 @@ def locate_shards(round_number: int, member: str, home: Path, timeout: float) ->
 @storage.command(
     "scrub", epilog=format_examples("storage scrub --home ~/north", "storage scrub --node north-storage-2")
 )
-@click.option("--node", "names", metavar="NAME", multiple=True, help="By default, the member's own nodes.")
+@click.option(
+    "--node", "names", metavar="NAME", multiple=True, help="By default, own nodes that are not lost."
+)
 @client_options(86_400)
 def scrub_nodes(names: tuple[str, ...], home: Path, timeout: float) -> None:
     """Verify every shard now, and wait until the damaged ones are restored or have moved."""
