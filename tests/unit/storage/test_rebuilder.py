@@ -6,7 +6,7 @@ from blake3 import blake3
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
 from fedvault.formats.state import BlobEntry
-from fedvault.remote.transfers import Transfers
+from fedvault.remote.transfers import Transfers, compute_transfer_timeout
 from fedvault.runtime.tasks import gather_all, start_tasks
 from fedvault.services.storage.assignments import Assignment
 from fedvault.services.storage.pacer import SHARES, Pacer
@@ -70,8 +70,13 @@ def test_rebuild_fails_without_waiting_for_a_source_that_cannot_suffice(tmp_path
 
     node.pool.call = call
     assignment = Assignment(BlobEntry(0, bytes(32), blob, (2, 4, 6, 0), (0,) * 4), 3, True, 1)
-    with pytest.raises(UnavailableError, match="last failure: the shard is missing"):
-        run_in_virtual_time(Rebuilder(node).obtain_shards(assignment, [3]))
+
+    async def rebuild_shard():
+        node.repair_downloads = Transfers(node.pool, read_clock=read_loop_time)
+        with pytest.raises(UnavailableError, match="the shard is missing"):
+            await Rebuilder(node).obtain_shards(assignment, [3])
+
+    assert run_in_virtual_time(rebuild_shard())[1] < compute_transfer_timeout(0) / 10
 
 
 def test_slow_repair_reads_do_not_block_the_round(tmp_path):
