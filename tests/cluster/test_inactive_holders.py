@@ -109,6 +109,6 @@ def test_copy_on_a_former_holder_is_read_and_restores_the_blob(create_cluster):
         wait_for_full_redundancy(cluster)
     cluster.wipe(*(holders := locate_shards(cluster, 1, SENDER)))
     cluster.start(former_holders[1])
+    assert cluster.get_client().get_update(1, SENDER, timeout=TIMEOUT).fingerprint == expected
     cluster.start(*holders)
     wait_until(lambda: len(list_shard_copies(cluster, root, holders)) == 2)
-    assert cluster.get_client().get_update(1, SENDER, timeout=TIMEOUT).fingerprint == expected

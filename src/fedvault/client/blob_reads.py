@@ -21,7 +21,7 @@ from fedvault.remote.blob_lookup import check_stored, find_certified, locate_blo
 from fedvault.remote.keyring import try_content_keys
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.new_models import connect_sources, download_model, fetch_model_table
-from fedvault.remote.shard_reader import BlobSource, get_endpoints
+from fedvault.remote.shard_reader import BlobSource, get_endpoints, list_spare_sources
 from fedvault.remote.transfers import MIN_TRANSFER_BYTES_PER_SECOND
 from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import InvalidBlobError, describe_blob
@@ -108,8 +108,8 @@ async def _read_payload(
     reader = session.model_reader if header.is_model else session.update_reader
     set_stage(f"reading {describe_blob(header)}")
     payload, is_located = session.buffers.allocate(header.length), False
+    source = BlobSource(blob, get_endpoints(session.ledger.head.config, holders), first_shard)
     while True:
-        source = BlobSource(blob, get_endpoints(session.ledger.head.config, holders), first_shard)
         try:
             await reader.read_payload(source, fingerprint, payload, content_key)
             return payload
@@ -120,7 +120,9 @@ async def _read_payload(
                 raise
             _, entry = await locate_blob(session.ledger, header.round_number, header.member)
             check_stored(entry)
-            holders = entry.holders
+            config = session.ledger.head.config
+            endpoints, spares = get_endpoints(config, entry.holders), list_spare_sources(config, entry)
+            source = BlobSource(blob, endpoints, first_shard, spare_sources=spares)
             session.check_client_key()
             _check_participant(session, header.member)
             set_stage(f"retrying: {error}", "unavailable")
