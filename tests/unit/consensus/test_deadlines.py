@@ -107,3 +107,12 @@ def test_vote_carries_the_unix_time(harness):
     commit_updates(harness, *range(7))
     check_vote_after(harness, DEADLINE_MS)
     assert {vote.time_ms for vote in harness.get_sent(CloseVote)} == {10**12 + DEADLINE_MS}
+
+
+def test_revocation_does_not_keep_a_round_open_for_members_that_are_down(harness):
+    """Its sender cannot submit again in that round, so only the next one can get a model."""
+    harness.commit(update := harness.create_update(0))
+    harness.commit(harness.consortium.create_revocation(harness.ledger.head, update))
+    commit_updates(harness, *range(1, 7))
+    harness.advance_time(DEADLINE_MS)
+    assert harness.get_sent(CloseVote)
