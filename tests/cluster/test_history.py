@@ -13,6 +13,7 @@ from fedvault import InvalidInputError, RefusedError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
 from fedvault.client.round_times import MODEL_TIME_PRECISION_SECONDS
+from fedvault.runtime.dates import format_time
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.support.faulty_rounds import ControlledRound
@@ -71,7 +72,6 @@ def test_model_in_force_at_a_date(cluster, tmp_path):
         cluster.read_times,
     )
     dates = {
-        "1 Jan 2020": 0,
         times[1] - 0.001: 0,
         first: 1,
         times[3] - 0.001: 2,
@@ -82,12 +82,27 @@ def test_model_in_force_at_a_date(cluster, tmp_path):
     assert {date: client.get_model(at=date).round_number for date in dates} == dates
     assert client.get_round(at=datetime.fromtimestamp(second, UTC)).round_number == 3
     assert cluster.run_cli("model", "get", "--at", format_instant(second), "--output", tmp_path)["round"] == 2
-    assert cluster.run_cli("round", "show", "--at", "3 March 2020 2pm +01:00")["round"] == 1
+    assert cluster.run_cli("round", "show", "--at", format_instant(times[1] - 0.001))["round"] == 1
+    assert cluster.run_cli("round", "show", "--at", "3 March 4000 2pm +01:00")["round"] == 6
 
 
 def test_date_before_a_rollback_does_not_select_the_restored_model(cluster):
     with pytest.raises(RefusedError, match="model 2 only if round 4, which started from model 3, had ended"):
         cluster.get_client().get_model(at=cluster.read_times[2])
+
+
+def test_date_in_a_round_that_a_rollback_ended_does_not_select_the_next_round(create_cluster):
+    cluster = create_cluster()
+    client, cluster.read_times = cluster.get_client(), []
+    cluster.run_round()
+    record_model_in_force(cluster)
+    execute_proposal(cluster, "--rollback", 1)
+    record_model_in_force(cluster)
+    before, after = cluster.read_times
+    assert client.get_model(at=before).round_number == 1
+    with pytest.raises(RefusedError, match="round 3 only if round 2"):
+        client.get_round(at=before)
+    assert client.get_round(at=after).round_number == 3
 
 
 def test_date_in_an_outage_of_the_aggregators_does_not_select_the_later_model(create_cluster):
@@ -148,6 +163,12 @@ def test_rounds_and_records_of_a_period(cluster, tmp_path):
     ]
     assert cluster.run_cli("model", "list", "--since", "4000-01-01") == []
     assert cluster.run_cli("ledger", "log", "--since", "4000-01-01", "--kind", "edit") == []
+
+
+def test_printed_close_time_selects_its_round(cluster):
+    for number, closed_at in cluster.times.items():
+        period = ("--since", format_time(closed_at), "--until", format_time(closed_at))
+        assert number in [item["round"] for item in cluster.run_cli("model", "list", *period)]
 
 
 @pytest.mark.parametrize(

@@ -38,8 +38,11 @@ def distant_host_zone(monkeypatch):
         ("now", "2027-06-15T23:30Z"),
     ],
 )
-def test_date_with_a_time_is_one_instant(text, expected):
-    assert parse_date(text, NOW) == (datetime.fromisoformat(expected).timestamp(),) * 2
+def test_date_with_a_time_is_one_second_or_one_instant(text, expected):
+    start = datetime.fromisoformat(expected)
+    is_instant = start.microsecond or text in ("1804084200", "now")
+    end = start if is_instant else start.replace(microsecond=999_999)
+    assert parse_date(text, NOW) == (start.timestamp(), end.timestamp())
 
 
 @pytest.mark.parametrize(
@@ -94,6 +97,8 @@ def test_ambiguous_or_invalid_date_is_refused(text, expected_phrase):
         parse_date(text, NOW)
 
 
-def test_formatted_time_parses_back():
-    assert format_time(NOW) == "2027-06-15 23:30:00 UTC"
-    assert parse_date(format_time(NOW), 0) == (NOW, NOW)
+@pytest.mark.parametrize("fraction", [0, 0.4, 0.999])
+def test_formatted_time_parses_back_to_a_period_that_includes_it(fraction):
+    assert format_time(NOW + fraction) == "2027-06-15 23:30:00 UTC"
+    start, end = parse_date(format_time(NOW + fraction), 0)
+    assert NOW == start <= NOW + fraction <= end < NOW + 1

@@ -13,10 +13,6 @@ from fedvault.runtime.dates import format_time, parse_date
 
 F = TypeVar("F", bound=Callable[..., Any])
 
-BEFORE_FIRST_CLOSE_WARNING = (
-    "warning: the ledger has no time for model 0, so the task may have started after --at"
-)
-
 
 def _convert_date(context: click.Context, parameter: click.Parameter, text: str | None) -> float | None:
     """Return the Unix time, and print it, so that a wrong assumption about the time zone shows."""

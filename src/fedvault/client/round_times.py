@@ -21,6 +21,7 @@ _EPSILON_SECONDS = 1e-4
 MAX_CLOCK_SKEW_SECONDS = 2.0
 # A member can have a model from one validator before f + 1 have committed its record.
 MODEL_TIME_PRECISION_SECONDS = 1.0
+_MODEL_SUBJECT, _ROUND_SUBJECT = "model in force", "round in progress"
 
 
 def _convert_to_ms(unix_time: float) -> int:
@@ -54,12 +55,40 @@ async def _is_committed_by(
     return bool(await ledger.run_query(query, bool, head))
 
 
-def _create_unknown_model_error(unix_time: float, cause: str) -> RefusedError:
+def _create_unknown_error(subject: str, unix_time: float, cause: str) -> RefusedError:
     return RefusedError(
-        f"the model in force at {format_time(unix_time)} is unknown: {cause}. Select a round by its number "
-        "from `fedvault model list`",
+        f"the {subject} at {format_time(unix_time)} is unknown: {cause}. Select a round by its number from "
+        "`fedvault model list`",
         "not_found",
     )
+
+
+async def _check_ended(
+    ledger: LedgerClient,
+    head: Head,
+    state: RoundState,
+    bracket: CloseBracket,
+    unix_time: float,
+    subject: str,
+    candidate: str,
+) -> None:
+    """Raise RefusedError unless the round of `state` had ended, which makes `candidate` the `subject`."""
+    is_bracket_start = state.number == (bracket.before or 0)
+    end_time = unix_time + MODEL_TIME_PRECISION_SECONDS * is_bracket_start
+    if await _is_committed_by(ledger, head, state.end_index, bracket, end_time):
+        return
+    if bracket.has_wrong_clock:
+        cause = "the close times around it are out of order, so a clock was wrong"
+    elif state.parent is None:
+        cause = "too few validators confirm that the task had its model 0"
+    elif state.close_index is not None and not is_bracket_start:
+        cause = "the rounds of release 0.1 have no times"
+    else:
+        cause = (
+            f"it is {candidate} only if round {state.number}, which started from model "
+            f"{state.parent.round_number}, had ended, and too few validators confirm that"
+        )
+    raise _create_unknown_error(subject, unix_time, cause)
 
 
 async def _find_round_at(ledger: LedgerClient, head: Head, unix_time: float) -> RoundState:
@@ -69,22 +98,12 @@ async def _find_round_at(ledger: LedgerClient, head: Head, unix_time: float) -> 
     """
     bracket = await _fetch_bracket(ledger, head, unix_time)
     last = await get_round_state(ledger, head, bracket.after or head.state.round.number)
-    for number in reversed(range(bracket.before or 1, last.number)):
+    for number in reversed(range(bracket.before or 0, last.number)):
         state = await get_round_state(ledger, head, number)
-        if state.parent and last.parent and state.parent != last.parent:
-            end_time = unix_time + MODEL_TIME_PRECISION_SECONDS * (number == bracket.before)
-            if await _is_committed_by(ledger, head, state.end_index, bracket, end_time):
-                break
-            if bracket.has_wrong_clock:
-                cause = "the close times around it are out of order, so a clock was wrong"
-            elif state.close_index is not None and state.number != bracket.before:
-                cause = "the rounds of release 0.1 have no times"
-            else:
-                cause = (
-                    f"it is model {last.parent.round_number} only if round {number}, which started from "
-                    f"model {state.parent.round_number}, had ended, and too few validators confirm that"
-                )
-            raise _create_unknown_model_error(unix_time, cause)
+        if last.parent and state.parent != last.parent:
+            candidate = f"model {last.parent.round_number}"
+            await _check_ended(ledger, head, state, bracket, unix_time, _MODEL_SUBJECT, candidate)
+            break
     return last
 
 
@@ -95,7 +114,8 @@ async def fetch_model_at(session: Session, unix_time: float) -> results.Model:
     if state == head.state.round and rollbacks and (last := rollbacks[-1]).ended_round == AFTER_LAST_ROUND:
         bracket = await _fetch_bracket(ledger, head, unix_time)
         if not await _is_committed_by(ledger, head, last.ledger_index, bracket, unix_time):
-            raise _create_unknown_model_error(
+            raise _create_unknown_error(
+                _MODEL_SUBJECT,
                 unix_time,
                 f"it is model {last.restored_round} only if the rollback at ledger index {last.ledger_index} "
                 "had committed, and too few validators confirm that",
@@ -104,10 +124,15 @@ async def fetch_model_at(session: Session, unix_time: float) -> results.Model:
 
 
 async def fetch_round_at(ledger: LedgerClient, unix_time: float) -> results.Round:
-    """After a task has finished, return its last round."""
+    """Raise RefusedError unless the round had opened by then. After a task's finish, it is the last one."""
     head = await ledger.read_barrier()
-    state = await _find_round_at(ledger, head, unix_time)
-    return await get_round(ledger, min(state.number, head.state.last_opened_round), head)
+    bracket = await _fetch_bracket(ledger, head, unix_time)
+    number = bracket.after or head.state.last_opened_round
+    # A round opens when its predecessor ends, which a proposal can cause without a close.
+    if number != bracket.before or bracket.has_wrong_clock:
+        previous = await get_round_state(ledger, head, max(number - 1, 0))
+        await _check_ended(ledger, head, previous, bracket, unix_time, _ROUND_SUBJECT, f"round {number}")
+    return await get_round(ledger, number, head)
 
 
 async def select_rounds(ledger: LedgerClient, since: float | None, until: float | None) -> range:

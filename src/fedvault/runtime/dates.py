@@ -34,7 +34,7 @@ Date: TypeAlias = str | float | datetime | date
 
 
 class Period(NamedTuple):
-    """The first and the last Unix time of a day. Both are equal for a date with a time of day."""
+    """The first and the last Unix time of a day, or of the second that a time without a fraction names."""
 
     start: float
     end: float
@@ -63,16 +63,18 @@ def _split_zone(text: str) -> tuple[str, tzinfo]:
     return text, UTC
 
 
-def _split_clock(text: str) -> tuple[str, time | None]:
+def _split_clock(text: str) -> tuple[str, time | None, bool]:
+    """Return `text` without its time of day, that time, and whether it has a fraction of a second."""
     if not (match := _CLOCK_PATTERN.search(text)):
-        return text, None
+        return text, None, False
     hour = int(match[1])
     if match[5]:
         if not 1 <= hour <= 12:
             raise ValueError(f"the hour is {hour} {match[5]}, expected 1 to 12")
         hour = hour % 12 + (12 if match[5] == "pm" else 0)
     microsecond = int((match[4] or ".")[1:7].ljust(6, "0"))
-    return text[: match.start()], time(hour, int(match[2] or 0), int(match[3] or 0), microsecond)
+    clock = time(hour, int(match[2] or 0), int(match[3] or 0), microsecond)
+    return text[: match.start()], clock, match[4] is not None
 
 
 def _parse_day(text: str, today: date) -> date:
@@ -97,7 +99,7 @@ def _convert_period(text: str, now: float) -> Period:
     if _UNIX_TIME_PATTERN.fullmatch(text):
         return Period(unix_time := float(text.lstrip("@")), unix_time)
     text, zone = _split_zone(text)
-    text, clock = _split_clock(text)
+    text, clock, has_fraction = _split_clock(text)
     day = _parse_day(text, datetime.fromtimestamp(now, zone).date())
     if not MIN_YEAR <= day.year <= MAX_YEAR:
         raise ValueError(f"the year is {day.year}, expected {MIN_YEAR} to {MAX_YEAR}")
@@ -109,11 +111,13 @@ def _convert_period(text: str, now: float) -> Period:
         raise ValueError(
             f"a clock change in {zone} skips or repeats that time, expected an offset like +01:00"
         )
-    return Period(instant.timestamp(), instant.timestamp())
+    # `format_time` truncates, so its result must include the time that it stands for.
+    last = instant if has_fraction else instant.replace(microsecond=999_999)
+    return Period(instant.timestamp(), last.timestamp())
 
 
 def parse_date(text: str, now: float) -> Period:
-    """Parse a day or an instant, in UTC unless `text` names a time zone; raise InvalidInputError."""
+    """Parse a day or a time, in UTC unless `text` names a time zone; raise InvalidInputError."""
     try:
         if len(text) > MAX_DATE_LENGTH:
             raise ValueError(f"it has {len(text)} characters, expected at most {MAX_DATE_LENGTH}")

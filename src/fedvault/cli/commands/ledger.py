@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 import click
 
 from fedvault.cli.client import open_client
-from fedvault.cli.date_options import BEFORE_FIRST_CLOSE_WARNING, at_option, period_options
+from fedvault.cli.date_options import at_option, period_options
 from fedvault.cli.options import (
     ROUND_NUMBER,
     client_options,
@@ -22,7 +22,6 @@ from fedvault.cli.output import (
     format_records,
     format_table,
     is_json_mode,
-    print_progress,
     print_record_pages,
     print_result,
 )
@@ -101,8 +100,6 @@ def show_round(round_number: int | None, at: float | None, home: Path, timeout: 
 
         result = client.get_round(round_number, at=at, timeout=timeout)
         progress = describe_progress(client.session.ledger.head, client.home.name)
-    if at is not None and result.round_number <= 1:
-        print_progress(BEFORE_FIRST_CLOSE_WARNING)
     print_result(result.to_json(), _format_round(result, progress))
 
 

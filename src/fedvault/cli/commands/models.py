@@ -10,7 +10,7 @@ from fedvault.cli.client import open_client
 from fedvault.cli.commands.governance import print_status, run_operation
 from fedvault.cli.commands.ledger import SHORT_DIGEST_LENGTH
 from fedvault.cli.commands.updates import TRANSFER_TIMEOUT_SECONDS
-from fedvault.cli.date_options import BEFORE_FIRST_CLOSE_WARNING, at_option, period_options
+from fedvault.cli.date_options import at_option, period_options
 from fedvault.cli.options import (
     DIRECTORY,
     ROUND_NUMBER,
@@ -19,7 +19,7 @@ from fedvault.cli.options import (
     round_options,
     round_range_options,
 )
-from fedvault.cli.output import format_table, print_progress, print_result
+from fedvault.cli.output import format_table, print_result
 from fedvault.runtime.dates import format_time
 
 if TYPE_CHECKING:
@@ -106,8 +106,6 @@ def get_model(
             result = client.get_model(round_number, tag=tag, at=at, timeout=timeout)
         result.save(output)
         progress = describe_progress(client.session.ledger.head, client.home.name)
-    if at is not None and result.round_number == 0:
-        print_progress(BEFORE_FIRST_CLOSE_WARNING)
     summary = (
         f"Wrote model {result.fingerprint} of round {result.round_number} of task {result.task} to {output}"
     )
