@@ -171,3 +171,18 @@ def test_conflict_in_a_round_of_a_finished_task_becomes_evidence(cluster):
         client.submit_update(second, round_number=1, skip_checks=True, timeout=TIMEOUT)
     assert refusal.value.code == "conflict"
     assert [(item.member, item.round_number) for item in client.list_evidence()] == [(SENDER, 1)]
+
+
+def test_participant_that_joined_later_reads_the_restored_final_model(create_cluster):
+    cluster, selection = create_cluster(rounds={"key_rotation_rounds": 1}), ("--task", "private")
+    expected = create_task(cluster, "private", *PARTICIPANT_OPTIONS).fingerprint
+    for _ in range(2):
+        cluster.run_round(PARTICIPANTS, "private")
+    execute_proposal(cluster, *selection, "--participant", OUTSIDER)
+    execute_proposal(cluster, "--finish-task", "private")
+    client = cluster.get_client(OUTSIDER, "private")
+    with pytest.raises(RefusedError, match="lacks generation"):
+        client.get_model(0, timeout=TIMEOUT)
+    execute_proposal(cluster, *selection, "--rollback", 0)
+    final = client.wait_for_parent(timeout=TIMEOUT)
+    assert (final.fingerprint, final.is_final) == (expected, True)

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from fedvault.errors import FedvaultError
+from fedvault.formats.state import RollbackEntry
 from fedvault.ledger.config_rules import has_committee
 from fedvault.remote.key_sharing import KeySharer
 from fedvault.remote.ledger_client import Head
@@ -40,6 +41,27 @@ async def _repeat_when_due(
         except FedvaultError as error:
             logger.warning("cannot maintain the group keys: %s", error)
             await asyncio.sleep(RETRY_SECONDS)
+
+
+async def share_final_keys(context: AggregatorContext) -> None:
+    """Run until cancelled. After a rollback, a finished task's final model can predate a participant."""
+    ledger, shared_indexes = context.ledger, set[int]()
+
+    async def list_due_rollbacks(head: Head) -> list[RollbackEntry]:
+        running = {name for name, item in head.state.current_rounds.items() if item.phase != "ended"}
+        latest = {item.task: item for item in head.state.all_rollbacks if item.task not in running}
+        return [item for item in latest.values() if item.ledger_index not in shared_indexes]
+
+    async def share_keys() -> None:
+        for rollback in await list_due_rollbacks(ledger.head):
+            sharer = KeySharer(ledger.for_task(rollback.task), context.keyring, lambda: [context.key])
+            await sharer.share_current_keys()
+            shared_indexes.add(rollback.ledger_index)
+
+    async def wait_for_change() -> None:
+        await ledger.wait_for_known_height(ledger.head.header.height + 1, None)
+
+    await _repeat_when_due(context, wait_for_change, list_due_rollbacks, share_keys)
 
 
 async def maintain_group_keys(

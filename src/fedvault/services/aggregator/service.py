@@ -35,7 +35,7 @@ from fedvault.services.access_log import AccessLog
 from fedvault.services.aggregator.absences import report_absences, report_overdue_rounds
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.initial_models import InitialModels
-from fedvault.services.aggregator.key_maintenance import maintain_group_keys
+from fedvault.services.aggregator.key_maintenance import maintain_group_keys, share_final_keys
 from fedvault.services.aggregator.key_rotation import confirm_group_key
 from fedvault.services.aggregator.slice_store import MemoryBudget, compute_slice_memory_limit
 from fedvault.services.aggregator.task_service import TaskService
@@ -139,6 +139,7 @@ class AggregatorService:
         async with open_task_group() as tasks:
             tasks.create_task(context.pool.connect_all(machines + nodes))
             tasks.create_task(context.initial_models.collect_garbage())
+            tasks.create_task(share_final_keys(context))
             while True:
                 self._on_head()
                 for name, current in head.state.current_rounds.items():
