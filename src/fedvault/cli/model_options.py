@@ -44,7 +44,7 @@ def load_pinned_model(
 ) -> "tuple[AdapterSpec, memoryview]":
     """Like load_initial_model, but the spec pins the base model if its checkpoint is on this machine.
 
-    Otherwise a saved model keeps the pin of its task.
+    Otherwise a saved model keeps the pin of its task, which only `base_model` can change.
     """
     from fedvault.adapters import base_model as checkpoints
     from fedvault.client.model_card import read_card_base_digest
@@ -58,12 +58,19 @@ def load_pinned_model(
             "adapter_config.json to that name, and pass the path as --base-model"
         )
     directory = checkpoints.find_checkpoint(name if base_model is None else base_model, revision)
+    card_digest = read_card_base_digest(model) if model and base_model is None else None
     if directory:
-        return checkpoints.replace_base_digest(spec, checkpoints.compute_base_digest(directory)), payload
+        digest = checkpoints.compute_base_digest(directory)
+        if card_digest not in (None, digest):
+            raise InvalidInputError(
+                f"the checkpoint in {directory} has the digest {digest}, but the model card in {model} names "
+                f"{card_digest}. Pass the directory of the checkpoint to pin as --base-model"
+            )
+        return checkpoints.replace_base_digest(spec, digest), payload
     if base_model is not None:
         raise InvalidInputError(f"--base-model: {checkpoints.describe_missing_checkpoint(base_model)}")
-    if model and (digest := read_card_base_digest(model)):
-        return checkpoints.replace_base_digest(spec, digest), payload
+    if card_digest:
+        return checkpoints.replace_base_digest(spec, card_digest), payload
     if model:
         print_progress(
             f"warning: {checkpoints.describe_missing_checkpoint(name)}, so this command neither pins nor "

@@ -102,3 +102,12 @@ def test_approver_with_the_checkpoint_refuses_an_unpinned_genesis(tmp_path):
     genesis, (spec, payload) = read_genesis(tmp_path / "c" / "genesis.json"), create_spec(SMALL_MODEL)
     with pytest.raises(IntegrityError, match="pins no base model"):
         check_model(genesis, replace_base_digest(spec, compute_base_digest(BASE_MODEL)), payload)
+
+
+def test_checkpoint_that_differs_from_the_model_card_is_pinned_only_on_request(tmp_path):
+    config_path = shutil.copytree(SMALL_MODEL, tmp_path / "model") / "adapter_config.json"
+    config_path.write_text(config_path.read_text().replace("example-org/tiny-llama", str(BASE_MODEL)))
+    (tmp_path / "model" / "README.md").write_text(f'| Base model digest | `"{"ab" * 32}"` |\n')
+    command = ("cluster", "init", tmp_path / "c", "--model", tmp_path / "model")
+    assert f"names {'ab' * 32}" in run_cli(*command, expected_status=2).stderr
+    assert compute_base_digest(BASE_MODEL) in run_cli(*command, "--base-model", BASE_MODEL).stdout
