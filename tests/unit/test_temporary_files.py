@@ -108,3 +108,18 @@ def test_write_does_not_replace_a_fifo(tmp_path):
     with pytest.raises(OSError, match="not a regular file"):
         write_file(path, b"plaintext", is_private=True)
     assert path.is_fifo() and list(tmp_path.iterdir()) == [path]
+
+
+def test_signals_during_the_cleanup_leave_no_plaintext(tmp_path, monkeypatch):
+    remaining_signals = [signal.SIGINT] * 2
+
+    def unlink_or_interrupt(*arguments, unlink=os.unlink, **options):
+        if remaining_signals:
+            signal.default_int_handler(remaining_signals.pop(), None)
+        unlink(*arguments, **options)
+
+    with pytest.raises(KeyboardInterrupt), stage_directory(tmp_path / "bundle") as directory:
+        (directory / "update").write_text("plaintext")
+        monkeypatch.setattr(os, "unlink", unlink_or_interrupt)
+        raise KeyboardInterrupt
+    assert (remaining_signals, list(tmp_path.iterdir())) == ([], [])

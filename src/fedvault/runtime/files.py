@@ -104,8 +104,13 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
 
 def _remove_temporary(temporary: Path) -> None:
     """The file is removed last, so an interrupted removal is repeated."""
-    shutil.rmtree(f"{temporary}.d", ignore_errors=True)
-    temporary.unlink(missing_ok=True)
+    try:
+        shutil.rmtree(f"{temporary}.d", ignore_errors=True)
+        temporary.unlink(missing_ok=True)
+    except KeyboardInterrupt:
+        # Either can hold plaintext, so a signal takes effect only after the removal.
+        _remove_temporary(temporary)
+        raise
 
 
 def _remove_abandoned_temporaries(directory: Path) -> None:
