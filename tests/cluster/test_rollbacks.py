@@ -150,6 +150,14 @@ def test_parent_of_a_call_that_timed_out_is_remembered(incident, home):
     assert_refused_as_abandoned(home, incident.directory / "adapter")
 
 
+def test_every_round_that_was_named_for_an_update_is_remembered(incident, home):
+    with Client(home) as client:
+        for number in (33, 3, 44):
+            with pytest.raises(RefusedError, match=f"round {number}"):
+                client.submit_update(incident.directory / "adapter", number, timeout=TIMEOUT)
+    assert_refused_as_abandoned(home, incident.directory / "adapter")
+
+
 def test_attempt_that_release_0_2_recorded_names_its_parent(incident, home):
     adapter, genesis = incident.directory / "adapter", incident.cluster.genesis
     name = f"attempt-{compute_fingerprint(build_payload(adapter, genesis.spec)).hex()}"

@@ -33,14 +33,19 @@ def test_refusal_of_another_tasks_adapter_or_parent_names_the_selected_task(clus
     expected = "The selected task is 'default'; --task or FEDVAULT_TASK selects second"
     parent = cluster.get_client("member-00", "second").get_model(timeout=TIMEOUT)
     client = cluster.get_client("member-00")
+    tensors = client.get_model().tensors
+    with pytest.raises(InvalidInputError, match="task 'second', but the selected task is 'default'"):
+        client.submit_update(tensors, parent=parent)
     with pytest.raises(RefusedError, match=expected):
-        client.submit_update(client.get_model().tensors, parent=parent)
+        client.submit_update(tensors, parent={name: values + 1 for name, values in tensors.items()})
     cluster.run_cli("round", "show", home="member-00")
     error = cluster.run_cli("submit", OTHER_MODEL, "--round", 1, home="member-00", expected_status=2)
     assert error["message"].endswith(expected)
 
 
-def test_update_without_a_task_name_does_not_reach_the_readers_of_default(create_cluster, tmp_path):
+def test_update_without_a_task_name_does_not_reach_the_readers_of_default(
+    create_cluster, tmp_path, monkeypatch
+):
     cluster, member = create_cluster(), PARTICIPANTS[0]
     create_task(cluster, "private", *PARTICIPANT_OPTIONS, model=SMALL_MODEL)
 
@@ -63,10 +68,11 @@ def test_update_without_a_task_name_does_not_reach_the_readers_of_default(create
         parent = cluster.get_client(member, "private").get_model()
         with pytest.raises(InvalidInputError, match="--task NAME"):
             client.submit_update({name: values + 1e-6 for name, values in parent.tensors.items()}, 1)
+    monkeypatch.setenv("FEDVAULT_TASK", "default")
+    for options in ((), ("--task", "default")):
+        assert "--task private" in submit_adapter("--parent", tmp_path / "private", *options)["message"]
     assert cluster.get_client().get_round().updates == []
-    assert (
-        submit_adapter("--parent", tmp_path / "private", "--task", "default", expected_status=0)["round"] == 1
-    )
+    assert submit_adapter("--parent", tmp_path / "default", expected_status=0)["round"] == 1
 
 
 @pytest.mark.parametrize(
@@ -137,8 +143,9 @@ def test_unknown_parameter_lists_the_entries_of_the_plan(cluster):
     assert message.endswith("plan.steps, plan.last_round, plan.momentum, plan.hyperparameters.NAME")
 
 
-def test_date_before_the_first_close_gets_a_warning(cluster, tmp_path):
-    assert cluster.get_client().get_model(at=date(2020, 1, 1)).round_number == 0
+def test_date_before_the_task_existed_is_refused(cluster, tmp_path):
+    with pytest.raises(RefusedError, match="that the task had its model 0"):
+        cluster.get_client().get_model(at=date(2020, 1, 1))
     for command in (("model", "get", "--output", tmp_path), ("round", "show")):
-        result = run_cli(*command, "--at", "2020-01-01", "--home", cluster.get_home(OUTSIDER))
-        assert "may have started after --at" in result.stderr
+        result = cluster.run_cli(*command, "--at", "2020-01-01", home=OUTSIDER, expected_status=3)
+        assert "that the task had its model 0" in result["message"]

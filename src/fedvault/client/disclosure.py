@@ -7,7 +7,7 @@ import asyncio
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, get_args
 
 from msgspec.structs import replace
 
@@ -15,11 +15,13 @@ from fedvault.client.blob_reads import READ_RETRY_SECONDS, CertifiedModel, fetch
 from fedvault.client.ledger_reads import get_round_state, iterate_child_rounds
 from fedvault.client.results import Update
 from fedvault.client.session import Session
-from fedvault.client.updates import NewUpdate
+from fedvault.client.task_selection import has_other_tasks
+from fedvault.client.updates import NewUpdate, convert_fingerprints
 from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import FingerprintQuery, ModelRoundsQuery, RunQuery
-from fedvault.formats.round_ids import RoundId, split_round_id
+from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, split_round_id
+from fedvault.formats.spec import Dtype
 from fedvault.formats.state import FingerprintEntry
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.authorization import RETRAINING_ADVICE, check_replay
@@ -53,9 +55,25 @@ async def _has_model(ledger: LedgerClient, head: Head, round_number: int) -> boo
     return successor is not None and successor.round_number == round_number
 
 
+async def _has_several_tasks(session: Session, head: Head) -> bool:
+    return session.ledger.task != DEFAULT_TASK or await has_other_tasks(session, head)
+
+
+async def _check_other_dtypes(session: Session, head: Head, update: NewUpdate) -> None:
+    """In another dtype, the same values have another fingerprint, which the ledger cannot connect."""
+    spec, member = session.definition.spec, session.home.name
+    for dtype in set(get_args(Dtype)) - {spec.dtype}:
+        for fingerprint in convert_fingerprints(session.genesis, spec, update, dtype):
+            query = FingerprintQuery(member, fingerprint)
+            if earlier := await session.ledger.run_query(query, FingerprintEntry | None, head):
+                check_replay(earlier, head.state, member, fingerprint)
+
+
 async def check_earlier_use(session: Session, head: Head, update: NewUpdate) -> bool:
     """Return whether the member has submitted `update` before; raise RefusedError if it may not repeat it."""
     ledger, round_id, is_repeated = session.ledger, head.state.round.round_id, False
+    if await _has_several_tasks(session, head):
+        await _check_other_dtypes(session, head, update)
     for fingerprint in update.fingerprints:
         query = FingerprintQuery(session.home.name, fingerprint)
         if fingerprint == update.fingerprint:
@@ -93,10 +111,18 @@ def _get_update_elements(session: Session, payload: memoryview) -> "Elements":
 async def _iterate_disclosed_rounds(
     session: Session, head: Head, parent_round: int
 ) -> AsyncIterator[tuple[int, bytes]]:
-    """Yield the round and the fingerprint of the member's updates from that parent that reached a model."""
+    """Yield the round and the fingerprint of the member's updates from that parent that reach a model.
+
+    An update of the current round counts, because that round can still get its model.
+    """
     ledger = session.ledger
     async for state in iterate_child_rounds(ledger, head, parent_round):
-        if state.end_index is not None and (entry := state.find_update(session.home.name)):
+        if (entry := state.find_update(session.home.name)) is None:
+            continue
+        if state.end_index is None:
+            if entry in state.get_input_set():
+                yield state.number, entry.fingerprint
+        else:
             query = FingerprintQuery(entry.member, entry.fingerprint)
             use: FingerprintEntry = await ledger.run_query(query, FingerprintEntry, head)
             if use.is_disclosed or await _has_model(ledger, head, state.number):
@@ -182,18 +208,19 @@ async def _check_distances(
     async for number, fingerprint in _iterate_disclosed_rounds(session, head, parent_round):
         distances = await _measure_distances(session, number, fingerprint, elements, read_parent)
         if distances and distances[0] <= NEAR_COPY_FRACTION * distances[1] < math.inf:
+            verb = "can become" if number == head.state.round.number else "became"
             raise RefusedError(
-                f"the update nearly equals that of round {session.ledger.get_round_id(number)}, which became "
+                f"the update nearly equals that of round {session.ledger.get_round_id(number)}, which {verb} "
                 f"an input of a model; {RETRAINING_ADVICE}",
                 "replay",
             )
 
 
 async def check_near_copies(session: Session, head: Head, payload: memoryview) -> None:
-    """Raise RefusedError if the update nearly equals an input of an abandoned model with the same parent.
+    """Raise RefusedError if the update nearly equals an input of another model with the same parent.
 
-    The ledger refuses only an equal fingerprint, and repeated training can differ in its last bits. The model
-    can be of another task, because a finished task continues in a new one after a rollback.
+    The ledger refuses only an equal fingerprint, and repeated training can differ in its last bits. A
+    rollback has abandoned that model, or it is of another task.
     """
     ledger, parent = session.ledger, head.state.round.parent
     assert parent is not None
@@ -201,9 +228,11 @@ async def check_near_copies(session: Session, head: Head, payload: memoryview) -
     read_parent = partial(read_model, session, parent.round_number)
     restored = {(item.task, item.restored_round) for item in head.state.all_rollbacks}
     round_ids = [ledger.get_round_id(parent.round_number)]
-    if restored and parent.round_number == 0:
+    if await _has_several_tasks(session, head):
         round_ids = await ledger.run_query(ModelRoundsQuery(parent.fingerprint), list[RoundId], head)
-    for task, number in sorted(restored.intersection(map(split_round_id, round_ids))):
+    for task, number in map(split_round_id, round_ids):
+        if task == ledger.task and (task, number) not in restored:
+            continue
         elements = _get_update_elements(session, payload)
         if task == ledger.task:
             await _check_distances(session, head, number, elements, read_parent)

@@ -106,7 +106,9 @@ async def _create_model(
         consortium_id=session.genesis.consortium_id.hex(),
         ancestry=session.ancestries.get_ancestry(head, number),
         has_quorum=has_quorum,
-        outcomes=await session.outcomes.report_outcomes(head, manifest, is_latest=is_parent and has_quorum),
+        outcomes=await session.outcomes.report_outcomes(
+            head, manifest, is_latest=is_parent, has_quorum=has_quorum
+        ),
         blob_size=manifest.model.blob.header.size,
     )
     # A warning refuses no model, because one lying member or auditor must not stop the training.

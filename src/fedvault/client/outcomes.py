@@ -67,17 +67,33 @@ class OutcomeReader:
         round_id = self._ledger.get_round_id(round_number)
         raise RefusedError(f"round {round_id} has no certified update of {self._home.name!r}", "not_found")
 
+    async def _find_last_round(self, head: Head) -> int | None:
+        """Return the last round in which the ledger has certified an update of the home."""
+        log, current = TrainingLog(self._home, head.state.task), head.state.round
+        saved_round = log.read_saved_round()
+        # The call that began a later upload may have timed out, or have been killed, after the commit.
+        for number in range(min(log.read_upload_round() or 0, current.number), saved_round or 0, -1):
+            if self._is_reserved(number):
+                state = await get_round_state(self._ledger, head, number)
+                if state.find_update(self._home.name):
+                    log.record_saved_round(number)
+                    return number
+        return saved_round
+
+    def _is_reserved(self, round_number: int) -> bool:
+        return read_reserved_fingerprint(self._home, self._ledger.get_round_id(round_number)) is not None
+
     async def fetch_recent(self, head: Head, model_round: int) -> list[UpdateOutcome | None]:
         """Return the outcome of the home's last update, and of each one that a rollback has abandoned since.
 
         The list is empty if the manifest of `model_round` says it all, as it does in an ordinary round.
         """
-        rollbacks, last_round = (
-            head.state.rollbacks,
-            TrainingLog(self._home, head.state.task).read_saved_round(),
-        )
-        if last_round is None or last_round >= head.state.round.number:
+        rollbacks, last_round = head.state.rollbacks, await self._find_last_round(head)
+        if last_round is None or last_round > head.state.round.number:
             return []
+        if last_round == head.state.round.number:
+            outcome = await self._fetch_outcome(head, last_round)
+            return [outcome] if outcome and outcome.state != "pending" else []
         recent = {
             item.ledger_index: item.restored_round for item in rollbacks if item.ended_round >= last_round
         }
@@ -87,19 +103,30 @@ class OutcomeReader:
             abandoned = (
                 number
                 for number in range(last_round, min(recent.values(), default=last_round), -1)
-                if find_rollback_index(rollbacks, number) in recent
-                and read_reserved_fingerprint(self._home, self._ledger.get_round_id(number))
+                if find_rollback_index(rollbacks, number) in recent and self._is_reserved(number)
             )
             numbers = {last_round, *islice(abandoned, MAX_ROLLED_BACK_OUTCOMES)}
             self._recent = {key: await gather_all(self._fetch_outcome(head, number) for number in numbers)}
         return self._recent[key]
 
+    async def _fetch_unlisted_outcome(self, head: Head, round_number: int) -> UpdateOutcome | None:
+        """A manifest omits an update that was revoked before the close, also by a proposal."""
+        if round_number == 0 or self._home.name not in head.config.all_trainers:
+            return None
+        if head.state.round.number <= round_number:
+            head = await self._ledger.wait_for_head(min_round=round_number + 1)
+        return await self._fetch_outcome(head, round_number) if head.state.last_revocation else None
+
     async def report_outcomes(
-        self, head: Head, manifest: Manifest, *, is_latest: bool
+        self, head: Head, manifest: Manifest, *, is_latest: bool, has_quorum: bool
     ) -> list[UpdateOutcome]:
-        """Return the outcome in `manifest` and, for the latest model, the recent ones. Log new warnings."""
-        recent = await self.fetch_recent(head, manifest.round_number) if is_latest else []
-        found = {*recent, _find_manifest_outcome(head, manifest, self._home.name)}
+        """Return the outcome of that round and, for the latest model, the recent ones. Log new warnings."""
+        number = manifest.round_number
+        recent = await self.fetch_recent(head, number) if is_latest and has_quorum else []
+        own = _find_manifest_outcome(head, manifest, self._home.name)
+        if own is None and has_quorum:
+            own = await self._fetch_unlisted_outcome(head, number)
+        found = {*recent, own}
         outcomes = sorted(filter(None, found), key=lambda outcome: outcome.round_number)
         for outcome in outcomes:
             if outcome.state != "included" and outcome not in self._logged:

@@ -5,11 +5,9 @@ An adapter does not name its parent, and nothing here infers it: only the caller
 
 from collections.abc import Iterable
 
-from msgspec.structs import replace
-
 from fedvault.client.session import Session
 from fedvault.client.tasks import describe_task_selection
-from fedvault.client.updates import NewUpdate, list_version_1_fingerprints
+from fedvault.client.updates import NewUpdate, convert_fingerprints
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.requests import FingerprintQuery, ModelRoundsQuery, RoundQuery
 from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
@@ -19,7 +17,6 @@ from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.ledger_client import Head, LedgerClient
-from fedvault.shards.fingerprints import compute_fingerprint
 
 
 async def _list_model_rounds(
@@ -78,13 +75,8 @@ def check_reserved_parent(head: Head, reservation: Reservation) -> None:
 
 def check_trained(session: Session, head: Head, update: NewUpdate) -> None:
     """Raise InvalidInputError if `update` has exactly the values of the open round's parent."""
-    from fedvault.adapters.payload import PayloadLayout
-    from fedvault.adapters.reader import build_payload
-
-    parent, spec, fingerprints = head.state.round.parent, session.definition.spec, update.fingerprints
-    if spec.dtype != "float32":
-        model = build_payload(PayloadLayout(spec).get_tensors(update.payload), replace(spec, dtype="float32"))
-        fingerprints = (compute_fingerprint(model), *list_version_1_fingerprints(session.genesis, model))
+    parent = head.state.round.parent
+    fingerprints = convert_fingerprints(session.genesis, session.definition.spec, update, "float32")
     if parent and parent.fingerprint in fingerprints:
         raise InvalidInputError(
             f"the adapter equals its parent, model {parent.round_number}, so it is untrained. PEFT saves an "
@@ -103,7 +95,7 @@ async def check_named_parents(session: Session, head: Head, update: NewUpdate) -
         return
     named = TrainingLog(session.home).read_named_parents(update.fingerprint)
     for task in {item.task for item in state.all_rollbacks}:
-        if (number := TrainingLog(session.home, task).read_attempted_round(update.fingerprint)) is not None:
+        for number in TrainingLog(session.home, task).read_named_rounds(update.fingerprint):
             ended = await ledger.run_query(RoundQuery(build_round_id(task, number)), RoundState | None, head)
             if ended and ended.parent:
                 named.add(ended.parent.fingerprint)

@@ -30,14 +30,14 @@ def find_parent_task(parent: Adapter | Model | None) -> str | None:
     return parent.task if isinstance(parent, Model) else None
 
 
-async def _has_other_tasks(session: Session, head: Head) -> bool:
+async def has_other_tasks(session: Session, head: Head) -> bool:
     """Return whether the member has ever been a participant of a task other than `default`."""
     name = session.home.name
     # One validator's head can precede a task whose model the home has read.
     if name in head.config.tasks.past_participants or TrainingLog(session.home).has_read_other_tasks():
         return True
     if session.genesis.version < 3 and session.has_version_2_tasks is None:
-        heads = await list_task_heads(session.ledger, head)
+        heads = await list_task_heads(session.ledger, head.for_task(DEFAULT_TASK))
         session.has_version_2_tasks = any(
             item.state.task != DEFAULT_TASK and name in item.config.weights for item in heads
         )
@@ -50,16 +50,20 @@ async def check_task_named(
     """Raise UnnamedTaskError if the session only assumes `default`, and the member could mean another task.
 
     `head` is by default that of a read barrier. `parent_task` is the task that the caller's parent names.
+    It must be the session's, because two tasks can have the same model, and different readers.
     """
-    if session.is_task_named or parent_task == DEFAULT_TASK:
+    task = session.ledger.task
+    if parent_task not in (None, task):
+        raise UnnamedTaskError(
+            f"the parent is a model of the task {parent_task!r}, but the selected task is {task!r}, so "
+            f"nothing was signed. Pass --task {parent_task}; in Python, pass task=. To submit to {task!r}, "
+            "read the parent from that task"
+        )
+    if session.is_task_named or parent_task:
         return
-    if parent_task:
-        cause = f"the parent is a model of the task {parent_task!r}"
-    elif await _has_other_tasks(session, head or await session.ledger.read_barrier()):
-        cause = f"{session.home.name!r} has been a participant of several tasks"
-    else:
-        return
-    raise UnnamedTaskError(
-        f"no task is selected, and {cause}, so nothing was signed. Pass --task {parent_task or 'NAME'}, or "
-        f"--task {DEFAULT_TASK} for that task, or set {TASK_VARIABLE}; in Python, pass task="
-    )
+    if await has_other_tasks(session, head or await session.ledger.read_barrier()):
+        raise UnnamedTaskError(
+            f"no task is selected, and {session.home.name!r} has been a participant of several tasks, so "
+            f"nothing was signed. Pass --task NAME, or --task {DEFAULT_TASK} for that task, or set "
+            f"{TASK_VARIABLE}; in Python, pass task="
+        )

@@ -2,7 +2,11 @@
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
+from fedvault.errors import InvalidInputError
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.spec import AdapterSpec, Dtype
 from fedvault.formats.state import RoundState
 from fedvault.shards.fingerprints import (
     combine_slice_hashes,
@@ -43,3 +47,19 @@ class NewUpdate:
         self.slice_hashes = hash_slices(self.shape, payload)
         self.fingerprint = combine_slice_hashes(self.shape, self.slice_hashes)
         self.fingerprints = (self.fingerprint, *list_version_1_fingerprints(genesis, payload))
+
+
+def convert_fingerprints(
+    genesis: Genesis, spec: AdapterSpec, update: NewUpdate, dtype: Dtype
+) -> tuple[bytes, ...]:
+    """Return the `fingerprints` of the same values in `dtype`; none if the conversion is lossy."""
+    from fedvault.adapters.payload import PayloadLayout
+    from fedvault.adapters.reader import build_payload
+
+    if dtype == spec.dtype:
+        return update.fingerprints
+    try:
+        payload = build_payload(PayloadLayout(spec).get_tensors(update.payload), replace(spec, dtype=dtype))
+    except InvalidInputError:
+        return ()
+    return compute_fingerprint(payload), *list_version_1_fingerprints(genesis, payload)

@@ -27,6 +27,13 @@ def _open_or_create(path: str, flags: int) -> int:
     return os.open(path, flags | os.O_CREAT, 0o666)
 
 
+def _search_record(path: Path, pattern: str) -> list[str]:
+    """A record that exists but cannot be read raises OSError, because it may name an abandoned parent."""
+    with suppress(FileNotFoundError, NotADirectoryError):
+        return re.findall(pattern, path.read_text(errors="replace"))
+    return []
+
+
 class TrainingLog:
     """Small files in a home about one task. A missing or damaged one reads as unknown.
 
@@ -56,6 +63,9 @@ class TrainingLog:
             return abs(int((self._directory / name).read_text()))
         return None
 
+    def _get_rounds_path(self, fingerprint: bytes) -> Path:
+        return self._directory / f"attempt-{fingerprint.hex()}"
+
     def _get_parents_path(self, fingerprint: bytes) -> Path:
         """Return one path for all tasks, because a refused call may have selected the wrong task."""
         return self._default_directory / f"parents-{fingerprint.hex()}"
@@ -70,9 +80,12 @@ class TrainingLog:
 
     def record_upload(self, round_number: int) -> bool:
         """Return whether the home has begun an upload for that round before."""
-        is_repeated = self._read_round(_UPLOAD_ROUND_NAME) == round_number
+        is_repeated = self.read_upload_round() == round_number
         self._write_round(_UPLOAD_ROUND_NAME, round_number)
         return is_repeated
+
+    def read_upload_round(self) -> int | None:
+        return self._read_round(_UPLOAD_ROUND_NAME)
 
     def record_sketch(self, fingerprint: bytes, sketch: bytes) -> None:
         path = self._default_directory / f"sketch-{fingerprint.hex()}"
@@ -92,7 +105,7 @@ class TrainingLog:
         self._write_round(_SAVED_ROUND_NAME, max(round_number, self.read_saved_round() or 0))
 
     def read_saved_round(self) -> int | None:
-        """Return the last round for which a submission from this home returned a certificate."""
+        """Return the last round for which this home has seen the certificate of its update."""
         return self._read_round(_SAVED_ROUND_NAME)
 
     @contextmanager
@@ -104,12 +117,10 @@ class TrainingLog:
         From then on, the ledger has the update's parent. Only a failure waits for an fsync. If the record
         cannot be written, raise InvalidInputError instead of running the block, which could refuse it.
         """
-        attempt_name, parents_path = f"attempt-{fingerprint.hex()}", self._get_parents_path(fingerprint)
-        paths = (self._directory / attempt_name, parents_path)
-        is_first_attempt = self.read_attempted_round(fingerprint) is None
-        is_recorded = (
-            round_number is None or not is_first_attempt or self._write_round(attempt_name, round_number)
-        )
+        paths = self._get_rounds_path(fingerprint), self._get_parents_path(fingerprint)
+        rounds_path, parents_path = paths
+        is_new_round = round_number is not None and round_number not in self.read_named_rounds(fingerprint)
+        is_recorded = not is_new_round or self._write_text(rounds_path, f"\n{round_number}\n", "a")
         for parent in set(parents) - self.read_named_parents(fingerprint):
             is_recorded &= self._write_text(parents_path, f"\n{parent.hex()}\n", "a")
         if not is_recorded:
@@ -120,10 +131,11 @@ class TrainingLog:
         try:
             yield
         except BaseException as error:
-            if is_first_attempt and isinstance(error, UnnamedTaskError):
+            if is_new_round and isinstance(error, UnnamedTaskError):
                 # Without its task, a round's number names no parent.
-                with suppress(OSError):
-                    paths[0].unlink()
+                with suppress(OSError, DurabilityError):
+                    others = self.read_named_rounds(fingerprint) - {round_number}
+                    write_file(rounds_path, "\n".join(map(str, others)).encode())
             for path in paths:
                 with suppress(OSError, DurabilityError), path.open() as file:
                     sync_descriptor(file.fileno(), path)
@@ -133,16 +145,10 @@ class TrainingLog:
             with suppress(OSError):
                 path.unlink()
 
-    def read_attempted_round(self, fingerprint: bytes) -> int | None:
-        """Return the round that was first named for an update that is not saved."""
-        return self._read_round(f"attempt-{fingerprint.hex()}")
+    def read_named_rounds(self, fingerprint: bytes) -> set[int]:
+        """Return each round of this task that was named for an unsaved update."""
+        return set(map(int, _search_record(self._get_rounds_path(fingerprint), "[0-9]{1,20}")))
 
     def read_named_parents(self, fingerprint: bytes) -> set[bytes]:
-        """Return the fingerprint of each model that was named as the parent of an unsaved update.
-
-        A record that exists but cannot be read raises OSError, because it may name an abandoned parent.
-        """
-        with suppress(FileNotFoundError, NotADirectoryError):
-            text = self._get_parents_path(fingerprint).read_text(errors="replace")
-            return set(map(bytes.fromhex, re.findall("[0-9a-f]{64}", text)))
-        return set()
+        """Return the fingerprint of each model that was named as the parent of an unsaved update."""
+        return set(map(bytes.fromhex, _search_record(self._get_parents_path(fingerprint), "[0-9a-f]{64}")))
