@@ -48,6 +48,7 @@ from fedvault.services.lifecycle import (
     run_server,
     run_with_restarts,
 )
+from fedvault.shards.keys import derive_encryption_public_key
 from fedvault.transfers.link_limit import TrafficClass
 from fedvault.transfers.scheduler import UPLOAD
 
@@ -89,15 +90,28 @@ class AggregatorService:
             return service.handle_request(peer, call.peer_key, call.request)
         raise RefusedError(f"this aggregator does not run the task {task!r}", "not_found")
 
+    def _has_decryption_key(self, head: Head) -> bool:
+        """Return False if the key file lacks the key to which new group keys are wrapped."""
+        home = self._context.home
+        if (member := head.config.members_by_name.get(home.name)) is None or member.aggregator is None:
+            return True
+        try:
+            secrets = home.load_secrets("aggregator-decryption")
+        except InvalidInputError:
+            return False
+        return member.aggregator.decryption_key in map(derive_encryption_public_key, secrets)
+
     def handle_call(self, call: Call) -> object:
         head, request = self._context.ledger.head, call.request
         if isinstance(request, GetStatus):
             is_hung = any(worker.is_hung for worker in self._context.workers)
+            has_key = self._has_decryption_key(head)
             return Status(
-                "ready" if self._is_ready and not is_hung else "recovering",
+                "ready" if self._is_ready and has_key and not is_hung else "recovering",
                 head.header.height,
                 head.state.round.number,
                 time.time(),
+                gauges={"has_decryption_key": float(has_key)},
             )
         if isinstance(request, StoreInitialModel):
             return self._context.initial_models.store_part(request, call.body)
