@@ -3,6 +3,7 @@
 import errno
 import gc
 import importlib
+import io
 import os
 import signal
 import sys
@@ -145,6 +146,13 @@ def repeat_ignored_interrupt(unraisable: "sys.UnraisableHookArgs") -> None:
         sys.__unraisablehook__(unraisable)
 
 
+def _buffer_stdout() -> None:
+    """Under PYTHONUNBUFFERED, the text layer discards the rest of a write that a signal has interrupted."""
+    if isinstance(raw := getattr(sys.stdout, "buffer", None), io.RawIOBase):
+        buffer = open(raw.fileno(), "wb", closefd=False)  # noqa: SIM115
+        sys.stdout = io.TextIOWrapper(buffer, sys.stdout.encoding, sys.stdout.errors, line_buffering=True)
+
+
 def main() -> None:
     # No command uses BLAS, whose thread per core spins when numpy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -154,6 +162,7 @@ def main() -> None:
         signal.signal(signal_number, signal.default_int_handler)
     if sys.platform != "win32" and signal.getsignal(signal.SIGHUP) == signal.SIG_DFL:
         signal.signal(signal.SIGHUP, signal.default_int_handler)
+    _buffer_stdout()
     disable_core_dumps()
     raise_descriptor_limit()
     sys.unraisablehook = repeat_ignored_interrupt
