@@ -7,11 +7,11 @@ from fedvault.formats.blocks import Header
 from fedvault.formats.requests import ReadBarrier
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.simulation.node import copy_store
+from tests.simulation.recovery import lose_blocks, wait_for_commit
 from tests.simulation.scenario import Partition, Scenario
 from tests.simulation.simulation import Simulation, use_hash_signatures
-from tests.simulation.test_recovery import lose_blocks, wait_for_commit
+from tests.support.grown_consortium import LATER, RESTORED, grow_consortium, restore_disks
 from tests.support.validator_cluster import run_scenario
-from tests.unit.consensus.test_later_epochs import LATER, RESTORED, grow_consortium, restore_disks
 
 
 @known_issue

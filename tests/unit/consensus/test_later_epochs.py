@@ -10,62 +10,21 @@ from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blocks import Header
 from fedvault.formats.encoding import Tag
-from fedvault.formats.governance import AddMember, SetParameters
 from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, RefusalCause
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.validator import epoch_offers
 from fedvault.services.validator.data_directory import write_recovery_request
 from fedvault.services.validator.service import run_validator
-from tests.support.consortium import create_member, get_key
-from tests.support.governance import create_approved_proposal, create_key_rotation
+from tests.support.consortium import get_key
+from tests.support.governance import create_key_rotation
+from tests.support.grown_consortium import (
+    LATER,
+    RESTORED,
+    grow_consortium,
+    restore_disks,
+    wait_for_latest_epoch,
+)
 from tests.support.validator_cluster import run_scenario
-from tests.support.validator_homes import create_validator_home, reserve_address
-
-RESTORED, LATER = (0, 1, 2), tuple(range(3, 10))
-
-
-async def grow_consortium(cluster):
-    """Copy the disks of RESTORED. Then change the key of the fourth founder, and admit 6 members at once."""
-    await cluster.stop(*RESTORED)
-    for index in RESTORED:
-        shutil.copytree(cluster.options[index].data_directory, cluster.directory / f"copy-{index}")
-    cluster.start(*RESTORED)
-    await cluster.wait_until_ready(0, 1, 2, 3)
-    home = cluster.options[3].home
-    home.save_secrets("validator", [*home.load_secrets("validator"), get_key(home.name, "validator/0").seed])
-    await cluster.submit_record(
-        0, create_key_rotation(cluster.consortium, cluster.ledger.head, home.name, "validator")
-    )
-    changes = [SetParameters(governance_threshold=7)]
-    for member in map(create_member, LATER[1:]):
-        endpoint = replace(member.validator, address=reserve_address(cluster.stack))
-        changes.append(AddMember(replace(member, validator=endpoint)))
-        cluster.options.append(
-            create_validator_home(cluster.directory, cluster.consortium.genesis, member.name)
-        )
-    for record in create_approved_proposal(cluster.consortium, cluster.ledger.head, *changes):
-        await cluster.submit_record(0, record)
-    cluster.endpoints = list(cluster.ledger.head.config.validator_endpoints.values())
-    cluster.start(*LATER[1:])
-    await wait_for_latest_epoch(cluster, *RESTORED, *LATER)
-
-
-async def wait_for_latest_epoch(cluster, *indexes):
-    await cluster.wait_until_ready(*indexes)
-    for index in indexes:
-        while (await cluster.get_status(index)).gauges["epoch"] != 2:
-            await cluster.wait_until_ready(index)
-        await cluster.fetch_blocks(index)
-
-
-async def restore_disks(cluster, keeps_cache):
-    await cluster.stop(*RESTORED)
-    for index in RESTORED:
-        options = cluster.options[index]
-        shutil.rmtree(options.data_directory)
-        shutil.copytree(cluster.directory / f"copy-{index}", options.data_directory)
-        if not keeps_cache:
-            shutil.rmtree(options.bootstrap_path.parent)
 
 
 def test_founders_with_old_disks_do_not_resume_their_epoch(tmp_path, monkeypatch):
