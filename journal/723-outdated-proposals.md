@@ -20,8 +20,7 @@ exempt while the result still fits the count. An organization's own edits are no
 | Refuse at each approval, from history rows | Chosen. A replay without history skips a rule that only refuses. |
 
 The first 8 bytes of the nonce are the record count at the draft, so an execution between the draft and its record counts too, and no format changed.
-The upgrade derives the rows for open proposals from the configs with which the rounds of `default` opened. It cannot see a change that was made and
-reversed within one such round, and it counts a change as later than a proposal of the same round.
+The upgrade outdates every open proposal ([875](875-proposals-across-the-upgrade.md)).
 
 At first, an admission also outdated a new task of every trainer. Two seeds of the simulator then never got their second task. The list undoes nothing, and
 the newcomer can be added, so that rule was dropped.

@@ -442,6 +442,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [752](752-new-key-on-an-unwritable-disk.md) | An unwritable node restarted for ever after a new key or address | Holds |
 | [753](753-outages-outlast-a-reinstatement.md) | An owner could restart the loss timer of its dead node | Holds |
 | [754](754-retries-without-redundancy.md) | A blob without redundancy waited behind every other failure | Holds |
+| [755](755-trash-on-a-read-only-disk.md) | A read-only directory of release 0.1 ended its node at each start | Holds |
 | [760](760-stale-receipts.md) | A receipt can be older than its node's disk | Holds |
 | [761](761-retries-and-the-upload-quota.md) | Retries used up the quota of uncertified shards | Holds |
 | [762](762-reservation-after-the-upload.md) | A failed upload bound the member to its adapter | Holds |
@@ -465,6 +466,32 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [785](785-an-equal-model-in-another-encoding.md) | An equal model in another encoding | Holds |
 | [786](786-a-servers-ip-address-changes.md) | A server's IP address changes | Holds |
 | [787](787-open-issues-and-their-tests.md) | The open issues and their tests | Holds |
+| [800](800-update-in-another-dtype.md) | An update was certified again in another dtype | Holds |
+| [801](801-parent-of-another-task.md) | A parent's task was ignored if another was selected | Holds |
+| [802](802-every-named-round.md) | Only an adapter's first `--round` was remembered | Holds |
+| [803](803-revoked-outcome.md) | A member was not told of a revocation before the close | Holds |
+| [804](804-outcome-after-a-timeout.md) | An update whose call timed out had no outcome | Holds |
+| [805](805-round-before-its-opening.md) | `--at` gave a round or model that did not exist yet | Holds |
+| [806](806-printed-close-time.md) | A printed close time selected the previous model | Holds |
+| [807](807-key-of-a-restored-final-model.md) | Nobody shared the key of a restored final model | Holds |
+| [808](808-changed-checkpoint-of-a-saved-model.md) | A new task could pin other base weights than its model 0 had | Holds |
+| [809](809-signal-during-a-cleanup.md) | A second signal left an export's plaintext | Holds |
+| [820](820-one-revocation-for-a-repeated-update.md) | One revocation for an update that two rounds certified | Holds |
+| [821](821-exports-that-passed-or-failed-wrongly.md) | Exports that passed or failed wrongly | Holds |
+| [822](822-false-statements-of-audit-commands.md) | False statements of audit commands | Holds |
+| [823](823-signatures-since-a-time.md) | `audit signatures` omitted records | Holds |
+| [824](824-exclusions-that-nobody-can-verify.md) | Exclusions that nobody can verify | Holds |
+| [825](825-alerts-for-changes-that-leave-no-trace.md) | Alerts for changes that leave no trace in the config | Holds |
+| [826](826-tasks-that-start-and-finish-unseen.md) | Tasks that finish unseen, or that look paused | Holds |
+| [827](827-claims-of-one-server.md) | One server's claim was printed as a fact | Holds |
+| [828](828-core-dumps-of-the-python-api.md) | Core dumps of the Python API | Holds |
+| [829](829-closes-and-copies-that-stay-open.md) | Three issues that stay open | Holds |
+| [840](840-slow-holder-and-exclusion.md) | A slow holder got a saved update excluded | Holds |
+| [841](841-slow-link-with-a-short-queue.md) | Reads collapsed on a slow link with a short queue | Holds |
+| [842](842-data-connections-through-a-proxy.md) | Data connections took all of a proxy's tunnels | Holds |
+| [843](843-routes-of-a-paused-task.md) | A paused task logged an `IndexError` | Holds |
+| [844](844-stalled-early-download.md) | A stalled early download delayed a certified model | Holds |
+| [845](845-catch-up-at-a-liars-pace.md) | One liar set the pace of a restored validator | Holds |
 | [860](860-random-embeddings-after-a-resume.md) | Random embeddings after a resume | Holds |
 | [861](861-base-weights-that-two-loads-rewrote.md) | Base weights that two loads of PiSSA or OLoRA rewrote | Holds |
 | [862](862-momentum-in-the-final-model.md) | Momentum in the final model | Holds |
@@ -479,3 +506,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [871](871-revoked-state-after-a-flower-restart.md) | Revoked optimizer state after a Flower restart | Holds |
 | [872](872-a-new-task-ended-running-trainers.md) | A new task ended the running trainers | Holds |
 | [874](874-wrong-training-that-stays-accepted.md) | Wrong training that stays accepted | Holds |
+| [875](875-proposals-across-the-upgrade.md) | Proposals across the upgrade | Holds |

@@ -1,23 +1,19 @@
 """The history of what each executed proposal changed in the config. Each value has a readable name."""
 
-from bisect import bisect_left
 from collections.abc import Iterator
-from itertools import pairwise
 
 from msgspec.structs import asdict
 
 from fedvault.formats.config import MEMBER_ROLES, Config, Member
 from fedvault.formats.encoding import Digest, Struct
 from fedvault.formats.round_ids import describe_task
-from fedvault.formats.state import RoundState
-from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.fitted_thresholds import map_thresholds
 from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
 from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.task_changes import map_default_weights
-from fedvault.ledger.transition import Transition
 
 _LAST_INDEX_KEY = build_key(Table.EXECUTION)
+_UPGRADE_INDEX_KEY = build_key(Table.EXECUTION, "upgrade")
 
 
 class ExecutionEntry(Struct, frozen=True):
@@ -100,33 +96,11 @@ def iterate_executions(tables: Tables, first_index: int) -> Iterator[ExecutionEn
         ledger_index = entry.previous_index
 
 
-def record_earlier_executions(transition: Transition) -> None:
-    """At the upgrade to version 3, add the entries that the open proposals need.
+def record_upgrade(tables: Tables, ledger_index: int) -> None:
+    """Note where the entries begin. Earlier versions kept none."""
+    tables.put(_UPGRADE_INDEX_KEY, ledger_index)
 
-    Earlier versions kept only the config with which each round opened. So a change in a round of `default`
-    counts as executed at that round's end, which may outdate a proposal that in fact followed it.
-    """
-    state, tables = transition.state, transition.tables
-    if not (state.proposals and transition.has_history):
-        return
 
-    def get_round(number: int) -> RoundState:
-        round_state = transition.find_round(number)
-        assert round_state
-        return round_state
-
-    def get_end_index(number: int) -> int:
-        return get_round(number).end_index or transition.ledger_index
-
-    def get_config(digest: bytes) -> Config:
-        config = find_config(tables, digest)
-        assert config
-        return config
-
-    first_index = min(item.ledger_index for item in state.proposals)
-    first_round = bisect_left(range(state.round.number), first_index, key=get_end_index)
-    numbers = range(first_round, state.round.number + 1)
-    digests = [*(get_round(number).config_digest for number in numbers), state.config_digest]
-    for number, (before, after) in zip(numbers, pairwise(digests), strict=True):
-        if before != after:
-            record_execution(tables, get_end_index(number), get_config(before), get_config(after))
+def read_upgrade_index(tables: Tables) -> int:
+    """Return the ledger index of the upgrade to version 3, or 0 if the genesis has that version."""
+    return tables.get(_UPGRADE_INDEX_KEY, int) or 0

@@ -16,6 +16,7 @@ from fedvault.ledger.executions import (
     iterate_executions,
     list_changed_values,
     map_task_settings,
+    read_upgrade_index,
 )
 from fedvault.ledger.fitted_thresholds import fit_thresholds, map_thresholds
 from fedvault.ledger.governance_changes import apply_changes
@@ -106,6 +107,12 @@ def check_no_conflict(transition: Transition, proposal: formats.Proposal, propos
     """Raise RefusedError if the proposal at `proposal_index` is outdated, or as `apply_changes` does."""
     if transition.config.version < 3 or not transition.has_history:
         return
+    if proposal_index < read_upgrade_index(transition.tables):
+        raise RefusedError(
+            "the proposal is outdated, because it precedes the upgrade to ledger version 3, before which no "
+            "history of changes was kept; if its changes are still needed, propose them again",
+            "conflict",
+        )
     draft_index = max(min(proposal.draft_index, proposal_index), proposal_index - MAX_DRAFT_AGE_RECORDS)
     for iterate_conflicts in (_iterate_retraction_conflicts, _iterate_config_conflicts):
         if conflict := next(iterate_conflicts(transition, proposal.changes, draft_index), None):

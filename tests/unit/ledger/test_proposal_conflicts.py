@@ -207,20 +207,16 @@ def test_execution_between_the_draft_and_its_record_counts(scenario):
     assert_outdated(scenario, formats.ProposalRecord(draft, signature), "rule")
 
 
-@pytest.mark.parametrize("round_count", [0, 2])
-def test_proposals_stay_open_across_the_upgrade_unless_they_are_outdated(version_2_scenario, round_count):
-    scenario = version_2_scenario
-    execute_proposal(scenario, formats.SetWeight(MEMBER, 2))
-    scenario.run_round()
-    current = open_proposal(scenario, formats.SetWeight(MEMBER, 3))
-    outdated = open_proposal(scenario, formats.SetParameters(rule="mean"))
-    execute_proposal(scenario, formats.SetParameters(rule="trimmed_mean"))
-    for _ in range(round_count):
-        scenario.run_round()
+def test_upgrade_outdates_the_open_proposals(version_2_scenario):
+    """No row of version 2 shows a change that was made and reversed within one round."""
+    scenario, weight = version_2_scenario, version_2_scenario.config.weights[MEMBER]
+    duplicate = open_proposal(scenario, formats.SetWeight(MEMBER, weight + 1))
+    for value in (weight + 1, weight):
+        execute_proposal(scenario, formats.SetWeight(MEMBER, value))
     scenario.consortium.commit_upgrades(scenario.ledger)
-    assert_outdated(scenario, outdated, "rule")
-    scenario.commit(current)
-    assert scenario.config.weights[MEMBER] == 3
+    scenario.assert_refused(duplicate, RefusedError, "outdated, because it precedes the upgrade")
+    execute_proposal(scenario, formats.SetWeight(MEMBER, weight + 1))
+    assert scenario.config.weights[MEMBER] == weight + 1
 
 
 def test_version_2_executes_an_outdated_proposal(version_2_scenario):
