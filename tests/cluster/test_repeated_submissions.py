@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedvault import Client, InvalidInputError, RefusedError, UnavailableError
 from fedvault.adapters.reader import build_payload
+from fedvault.client import submission
 from fedvault.home.signing_log import read_reservation, release_round, reserve_round
 from fedvault.remote.shard_writer import Upload
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
@@ -88,6 +89,31 @@ def test_next_call_completes_the_update_of_a_crashed_one(cluster, event):
     assert refusal.code == "conflict" and "now saved" in str(refusal)
     assert cluster.get_client().get_update(1, MEMBER).fingerprint == get_fingerprint(cluster, lost)
     assert cluster.get_client().list_evidence() == []
+
+
+def test_reserved_update_that_is_lost_yields_the_round_unless_its_request_may_be_signed(cluster):
+    """MEMBER crashes before the validators reserve the round, and `signer` afterwards."""
+    signer, nodes = "member-01", cluster.list_names("storage")
+
+    async def crash_at_reservation(ledger, signed, *, is_dry_run):
+        if not is_dry_run:
+            raise CrashError
+        return True
+
+    with (
+        mock.patch.object(submission, "reserve_at_validators", crash_at_reservation),
+        pytest.raises(CrashError),
+    ):
+        cluster.get_client(MEMBER).submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT)
+    submit_until_reserved(cluster, signer, cluster.create_update(signer, 1))
+    updates = {member: cluster.create_update(member, 2) for member in (MEMBER, signer)}
+    cluster.wipe(*nodes)
+    cluster.start(*nodes)
+    certificate = cluster.get_client(MEMBER).submit_update(updates[MEMBER], 1, timeout=TIMEOUT)
+    assert certificate.fingerprint == get_fingerprint(cluster, updates[MEMBER])
+    with pytest.raises(RefusedError) as caught:
+        cluster.get_client(signer).submit_update(updates[signer], 1, timeout=TIMEOUT)
+    assert (caught.value.code, cluster.get_client().list_evidence()) == ("conflict", [])
 
 
 def test_reserved_update_is_not_certified_for_another_parent(cluster):

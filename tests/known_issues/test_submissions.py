@@ -1,4 +1,4 @@
-"""Known issues of what the ledger certifies without the client's own checks."""
+"""Known issues of submissions that are interrupted, or that skip the client's checks."""
 
 from contextlib import suppress
 from unittest import mock
@@ -8,7 +8,7 @@ from tests.cluster.harness import TIMEOUT
 from tests.compatibility.fixture_support import extract_fixture
 from tests.compatibility.write_fixture import open_cluster
 from tests.known_issues.support import KnownIssueError, known_issue
-from tests.support.interrupted_submissions import CrashError
+from tests.support.interrupted_submissions import CrashError, submit_until_reserved
 from tests.support.storage import get_shard_root, list_shard_copies
 
 MEMBER = "member-00"
@@ -42,3 +42,16 @@ def test_ledger_refuses_a_revoked_update_of_release_0_1_under_its_new_fingerprin
                 tensors, parent=parent, timeout=TIMEOUT, skip_checks=True
             )
             raise KnownIssueError("the revoked update is certified again")
+
+
+@known_issue
+def test_member_that_loses_its_reserved_adapter_and_its_shards_submits_another(cluster):
+    first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
+    submit_until_reserved(cluster, MEMBER, first)
+    cluster.wipe(*cluster.list_names("storage"))
+    cluster.start()
+    try:
+        cluster.get_client(MEMBER).submit_update(second, 1, timeout=TIMEOUT)
+    except RefusedError as error:
+        assert error.code == "conflict"
+        raise KnownIssueError("the member misses the round") from error

@@ -27,7 +27,7 @@ from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.authorization import RETRAINING_ADVICE, check_replay
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
-from fedvault.remote.stored_shards import find_stored_shards
+from fedvault.remote.stored_shards import is_blob_lost
 from fedvault.runtime.tasks import set_stage
 from fedvault.shards.errors import InvalidBlobError
 
@@ -129,18 +129,6 @@ async def _iterate_disclosed_rounds(
                 yield state.number, entry.fingerprint
 
 
-async def _is_lost(session: Session, round_number: int) -> bool:
-    """Return whether the ledger and the holders state that the member's update lacks too many shards."""
-    head, entry = await locate_blob(session.ledger, round_number, session.home.name)
-    nodes = [head.config.nodes[node_id] for node_id in entry.holders]
-    stored = await find_stored_shards(session.pool, nodes, entry.blob, lambda _: False)
-    lost_count = sum(
-        index not in stored[node.node_id] if node.node_id in stored else node.state == "lost"
-        for index, node in enumerate(nodes)
-    )
-    return lost_count > entry.blob.header.code.parity_shards
-
-
 async def _fetch_earlier_update(session: Session, round_number: int) -> Update | None:
     """Return None if the update is malformed or lost for good. Wait for holders that are down."""
     while True:
@@ -153,7 +141,8 @@ async def _fetch_earlier_update(session: Session, round_number: int) -> Update |
             message = f"cannot compare the update with that of round {round_id}, which had the same parent"
             raise RefusedError(f"{message}: {error}", error.code) from error
         except (IntegrityError, UnavailableError) as error:
-            if await _is_lost(session, round_number):
+            head, entry = await locate_blob(session.ledger, round_number, session.home.name)
+            if await is_blob_lost(session.pool, head.config, entry.blob, entry.holders):
                 return None
             set_stage(f"waiting to compare the update with an earlier one: {error}", "unavailable")
             await asyncio.sleep(READ_RETRY_SECONDS)

@@ -46,6 +46,7 @@ from fedvault.ledger.heads import Head
 from fedvault.remote.certification import UPLOAD_STAGE
 from fedvault.remote.key_sharing import KeySharer
 from fedvault.remote.ledger_client import LedgerClient
+from fedvault.remote.stored_shards import is_blob_lost
 from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import InvalidBlobError
 
@@ -150,7 +151,7 @@ class Submission:
     async def _complete_other_update(self, other: Reservation) -> None:
         """Submit the reserved update, whose files may be gone, so that the round does not wait for it.
 
-        Raise RefusedError, or return with a newer head if its holders are unavailable.
+        Raise RefusedError, or return with a newer head if its holders are unavailable or have lost it.
         """
         subject = f"this home has already signed update {other.fingerprint.hex()} for round {self.round_id}"
         advice = "submit that adapter again, or wait for the next round"
@@ -163,6 +164,10 @@ class Submission:
                 advice = f"that update cannot be submitted either: {error}"
             except (UnavailableError, IntegrityError) as error:
                 await self._confirm_head()
+                blob, holders = other.stored.statement.blob, other.stored.holders
+                if await is_blob_lost(self.session.pool, self.head.config, blob, holders):
+                    # If a request for it was signed, a quorum has its reservation, and refuses this update.
+                    release_round(self.session.home, self.round_id, other.fingerprint)
                 set_stage(f"retrying: {subject}, and cannot complete it: {error}", "unavailable")
                 await asyncio.sleep(UPLOAD_RETRY_SECONDS)
                 return
@@ -217,8 +222,8 @@ class Submission:
         if not await reserve_at_validators(self.ledger, signed.authorization, is_dry_run=is_dry_run):
             release_round(home, self.round_id, fingerprint)
             raise RefusedError(
-                f"another copy of the submit key of {self.state.member!r} has begun to submit another "
-                f"update to round {self.round_id}; submit that adapter, or wait for the next round",
+                f"an earlier call, or another copy of the submit key of {self.state.member!r}, has reserved "
+                f"round {self.round_id} for another update; submit that adapter, or wait for the next round",
                 "conflict",
             )
 

@@ -100,7 +100,7 @@ def reserve_round(
 
 
 def release_round(home: Home, round_id: RoundId, fingerprint: bytes) -> None:
-    """Delete the record of a `fingerprint` that the validators refuse, so that another can follow."""
+    """Delete the record of a `fingerprint` that can no longer be submitted, so that another can follow."""
     with suppress(OSError, InvalidInputError):
         if read_reserved_fingerprint(home, round_id) == fingerprint.hex():
             _get_path(home, round_id).unlink()

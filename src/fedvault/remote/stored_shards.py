@@ -64,6 +64,17 @@ async def find_stored_shards(
     return indexes
 
 
+async def is_blob_lost(pool: ConnectionPool, config: Config, blob: Blob, holders: Sequence[int]) -> bool:
+    """Return whether too many `holders` deny their shard, or are silent and declared lost."""
+    nodes = [config.nodes[node_id] for node_id in holders]
+    stored = await find_stored_shards(pool, nodes, blob, lambda _: False)
+    lost_count = sum(
+        index not in stored[node.node_id] if node.node_id in stored else node.state == "lost"
+        for index, node in enumerate(nodes)
+    )
+    return lost_count > blob.header.code.parity_shards
+
+
 async def confirm_shards(
     pool: ConnectionPool,
     config: Config,
