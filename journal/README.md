@@ -443,6 +443,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [753](753-outages-outlast-a-reinstatement.md) | An owner could restart the loss timer of its dead node | Holds |
 | [754](754-retries-without-redundancy.md) | A blob without redundancy waited behind every other failure | Holds |
 | [755](755-trash-on-a-read-only-disk.md) | A read-only directory of release 0.1 ended its node at each start | Holds |
+| [756](756-truncated-output.md) | A command truncated its output, and exited with 0 | Holds |
 | [760](760-stale-receipts.md) | A receipt can be older than its node's disk | Holds |
 | [761](761-retries-and-the-upload-quota.md) | Retries used up the quota of uncertified shards | Holds |
 | [762](762-reservation-after-the-upload.md) | A failed upload bound the member to its adapter | Holds |
@@ -486,6 +487,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [827](827-claims-of-one-server.md) | One server's claim was printed as a fact | Holds |
 | [828](828-core-dumps-of-the-python-api.md) | Core dumps of the Python API | Holds |
 | [829](829-closes-and-copies-that-stay-open.md) | Three issues that stay open | Holds |
+| [830](830-an-aggregator-without-its-decryption-key.md) | An aggregator without its decryption key was ready | Holds |
 | [840](840-slow-holder-and-exclusion.md) | A slow holder got a saved update excluded | Holds |
 | [841](841-slow-link-with-a-short-queue.md) | Reads collapsed on a slow link with a short queue | Holds |
 | [842](842-data-connections-through-a-proxy.md) | Data connections took all of a proxy's tunnels | Holds |
@@ -507,3 +509,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [872](872-a-new-task-ended-running-trainers.md) | A new task ended the running trainers | Holds |
 | [874](874-wrong-training-that-stays-accepted.md) | Wrong training that stays accepted | Holds |
 | [875](875-proposals-across-the-upgrade.md) | Proposals across the upgrade | Holds |
+| [876](876-open-erasures-and-approvals.md) | Open erasures and approvals of auditors | Holds |

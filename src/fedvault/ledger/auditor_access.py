@@ -34,13 +34,15 @@ def _get_ledger_index(transition: Transition, subject: str) -> int:
     return -1 if ledger_index is None else ledger_index
 
 
-def _get_admission_index(transition: Transition, auditor: Auditor) -> int:
-    return _get_ledger_index(transition, f"admission/{auditor.name}")
+def get_admission_index(transition: Transition, name: str) -> int:
+    return _get_ledger_index(transition, f"admission/{name}")
 
 
 def _get_confirmation_subject(transition: Transition, auditor: Auditor) -> str:
     """An edit of any key may follow a lost home, and a reinstatement follows missed generations."""
-    return f"key_confirmation/{auditor.name}/{auditor.sequence}/{_get_admission_index(transition, auditor)}"
+    return (
+        f"key_confirmation/{auditor.name}/{auditor.sequence}/{get_admission_index(transition, auditor.name)}"
+    )
 
 
 def list_admitted_auditors(previous: Config, config: Config) -> list[str]:
@@ -75,7 +77,7 @@ def _is_approved(transition: Transition, task: str, auditor: Auditor) -> bool:
     config = transition.get_task(task)[1]
     if (finished := find_finished_task(transition.tables, task)) is None:
         return True
-    admission_index = _get_admission_index(transition, auditor)
+    admission_index = get_admission_index(transition, auditor.name)
     approval_index = _get_ledger_index(transition, f"reader/{task}/{auditor.name}")
     # Version 2 recorded no admission. Its auditors count if they read the task at the finish, or if the
     # participants were the voters, who approve every admission, and still are.
@@ -113,7 +115,7 @@ def apply_key_confirmation(transition: Transition, record: KeyConfirmationRecord
     if not transition.has_history:
         return
     is_current = (
-        _get_admission_index(transition, auditor) < confirmation.record_count <= transition.ledger_index
+        get_admission_index(transition, auditor.name) < confirmation.record_count <= transition.ledger_index
     )
     if confirmation.sequence != auditor.sequence or not is_current:
         raise RefusedError(f"the confirmation is not for the current entry of {auditor.name!r}", "replay")

@@ -10,6 +10,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import Config
 from fedvault.formats.round_ids import describe_task
+from fedvault.ledger.auditor_access import get_admission_index
 from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.executions import (
     format_threshold_name,
@@ -83,7 +84,7 @@ def _iterate_config_conflicts(
 def _iterate_retraction_conflicts(
     transition: Transition, changes: Sequence[formats.Change], draft_index: int
 ) -> Iterator[Conflict]:
-    """A revocation may repeat another, but not undo an annulment that it did not know."""
+    """A revocation or erasure may repeat another, but not undo an annulment that it did not know."""
     rollback_tasks = {change.task for change in changes if isinstance(change, formats.RollBack)}
     for rollback in transition.state.all_rollbacks:
         if rollback.task in rollback_tasks and rollback.ledger_index >= draft_index:
@@ -95,12 +96,24 @@ def _iterate_retraction_conflicts(
         {(change.member, change.fingerprint) for change in changes if isinstance(change, kind)}
         for kind in (formats.RevokeUpdate, formats.AnnulRevocation)
     )
+    erasures = (change for change in changes if isinstance(change, formats.EraseUpdate))
+    revoked |= {(change.blob.header.member, change.fingerprint) for change in erasures}
     link = transition.state.last_revocation if revoked or annulled else None
     for entry in iterate_revocations(transition.tables, link, draft_index):
         update = entry.member, entry.fingerprint
         if update in annulled or (update in revoked and entry.kind == "annulment"):
             name = f"the revocation of the update of {entry.member} in round {entry.round_id}"
             yield Conflict(name, entry.ledger_index)
+
+
+def _iterate_admission_conflicts(
+    transition: Transition, changes: Sequence[formats.Change], draft_index: int
+) -> Iterator[Conflict]:
+    """An approval names an auditor without its keys, so it covers only the admission that it knew."""
+    for change in changes:
+        for name in change.auditors if isinstance(change, formats.ApproveAuditors) else ():
+            if (admission_index := get_admission_index(transition, name)) >= draft_index:
+                yield Conflict(f"the admission of {name}", admission_index)
 
 
 def check_no_conflict(transition: Transition, proposal: formats.Proposal, proposal_index: int) -> None:
@@ -114,7 +127,11 @@ def check_no_conflict(transition: Transition, proposal: formats.Proposal, propos
             "conflict",
         )
     draft_index = max(min(proposal.draft_index, proposal_index), proposal_index - MAX_DRAFT_AGE_RECORDS)
-    for iterate_conflicts in (_iterate_retraction_conflicts, _iterate_config_conflicts):
+    for iterate_conflicts in (
+        _iterate_retraction_conflicts,
+        _iterate_config_conflicts,
+        _iterate_admission_conflicts,
+    ):
         if conflict := next(iterate_conflicts(transition, proposal.changes, draft_index), None):
             raise RefusedError(
                 f"the proposal is outdated, because the records up to ledger index {conflict.ledger_index} "

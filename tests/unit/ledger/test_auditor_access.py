@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import InvalidInputError
+from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import KeyId, WrappedSecret
 from fedvault.formats.key_records import SecretShare
@@ -178,3 +178,13 @@ def test_later_member_reads_the_final_default_model_only_if_the_participants_adm
     keys = (newcomer.decryption_key, scenario.config.trainers["member-01"].decryption_key)
     entitlements = [is_key_entitled(scenario, key, "models", 0, "default") for key in keys]
     assert entitlements == [are_trainers_the_voters, True]
+
+
+def test_open_approval_does_not_cover_a_later_admission(scenario):
+    approval = formats.ApproveAuditors(TASK, (OLD,), tuple(PARTICIPANTS))
+    scenario.commit(proposal := scenario.create_proposal(approval))
+    scenario.approve(proposal, 1, 2, 3, 4)
+    scenario.commit_changes(formats.EditOrganization(OLD, (NEW_ADMIN_KEY,)))
+    with pytest.raises(RefusedError, match=f"outdated, .* the admission of {OLD}"):
+        scenario.approve(proposal, 5, 6)
+    assert not is_entitled(scenario, OLD)

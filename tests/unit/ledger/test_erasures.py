@@ -4,9 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
-from fedvault.formats.governance import EraseUpdate, RollBack
+from fedvault.formats.governance import AnnulRevocation, EraseUpdate, RevokeUpdate, RollBack
 from fedvault.ledger.erasures import select_further_inputs
 from tests.support.consortium import create_digest
+from tests.support.erasures import list_erasures
 from tests.support.ledger_scenario import Scenario
 
 
@@ -86,3 +87,14 @@ def test_ledger_refuses_an_erasure_that_a_decided_model_would_undo(scenario, las
         )
     scenario.commit_changes(rollback, *inputs[:3])
     scenario.commit_changes(inputs[3])
+
+
+def test_open_erasure_does_not_undo_a_later_annulment(scenario):
+    scenario.run_round()
+    erasures = list_erasures(scenario.ledger, 1, "member-06")
+    update = 1, "member-06", erasures[0].fingerprint
+    scenario.commit(*scenario.create_approved_proposal(RevokeUpdate(*update)))
+    *records, last_approval = scenario.create_approved_proposal(*erasures)
+    scenario.commit(*records)
+    scenario.commit(*scenario.create_approved_proposal(AnnulRevocation(*update)))
+    scenario.assert_refused(last_approval, RefusedError, "outdated, .* the revocation of")
