@@ -99,7 +99,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [192 Faults of the partitioned round](192-faults-of-the-partitioned-round.md) | A standby's complete tally only postpones its work. Seven smaller faults were fixed. | Revised by [199](199-review-of-the-partitioned-round.md) (start of the timeout) and [212](212-independent-check-with-large-updates.md) (stalled reads) |
 | [540 Timeout for exclusions](540-timeout-for-exclusions.md) | The timeout never shortens within a round, and a signature needs a failed attempt that began after it. | Holds |
 | [541 Aggregators serve what they have read](541-aggregators-serve-what-they-have-read.md) | Aggregators serve each other ciphertext, and forward signed attestations. Probe reads and forwarded reads are deleted. | Revised by [621](621-cost-of-a-coordinators-events.md) (signed measurements) |
-| [620 What standbys read](620-what-standbys-read.md) | Standbys read in pauses, or in place of a silent, slow or late machine. With five aggregators, a failure at the close costs 4 s. | Holds |
+| [620 What standbys read](620-what-standbys-read.md) | Standbys read in pauses, or in place of a silent, slow or late machine. With five aggregators, a failure at the close costs 4 s. | Revised by [696](696-standbys-read-again.md) (standbys read ahead again) |
 | [621 Cost of a coordinator's events](621-cost-of-a-coordinators-events.md) | A poll visits only running reads, and has no fixed rate. Measurements are signed and sent once. | Holds |
 | [622 Memory over many rounds](622-memory-over-many-rounds.md) | Ended rounds are freed without the cycle collector. Bounded caches still add up to 10 MB. | Holds |
 | [542 Committees grow by time](542-committees-grow-by-time.md) | An `overdue` record enlarges every committee. An aggregator detects its own hung workers. | Holds |
@@ -112,7 +112,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [20 TLS library](20-tls-library.md) | TLS uses the OpenSSL binding of `cryptography`, with memory BIOs. | Revised by [119](119-private-openssl-names.md) (certificates and callbacks) |
 | [119 Private OpenSSL names](119-private-openssl-names.md) | The certificate is built from fixed bytes, and callbacks use `ctypes`. | Holds |
 | [21 Multiplexing](21-multiplexing.md) | Bodies travel in 256 KiB fragments, with a 2 MiB window before acceptance and synchronous cancellation. | Revised by [600](600-data-connections.md) |
-| [600 Data connections](600-data-connections.md) | A body is striped over up to 16 connections, by its length and the round trip. | Holds |
+| [600 Data connections](600-data-connections.md) | A body is striped over up to 16 connections, by its length and the round trip. | Revised by [842](842-data-connections-through-a-proxy.md) (none through a proxy) |
 | [601 The cost of a request](601-cost-of-a-request.md) | A small call takes a fifth less CPU time in the transport. | Holds |
 | [22 Socket options](22-socket-options.md) | Sockets have watermarks and a 10 s user timeout, and loopback uses Reno. | Revised by [118](118-sockets-on-ordinary-hosts.md) (no loopback case), [38](38-uploads-between-hosts.md) (receive window), [531](531-end-to-end-ping.md) (dead peers) |
 | [531 End-to-end ping](531-end-to-end-ping.md) | Any byte counts as an answer, and a second connection distinguishes a stale tunnel from a slow server. | Holds |
@@ -137,7 +137,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [136 Invalid receipts and false reports](136-invalid-receipts-and-false-reports.md) | A sender follows heads while its record is pending, and reads after a report back off. | Holds |
 | [151 One code path](151-one-code-path.md) | No transfer decision depends on whether an address is loopback. | Holds |
 | [177 Transfer scheduler](177-transfer-scheduler.md) | One scheduler keeps a round trip of the measured rate in flight, and duplicates late transfers. | Revised by [680](680-limit-by-queueing-delay.md) (the window), [681](681-hedging-by-progress.md) |
-| [680 Limit by queueing delay](680-limit-by-queueing-delay.md) | A process's outstanding bytes grow while its link's queue is short. Each traffic class accepts a shorter queue than the one before. | Holds |
+| [680 Limit by queueing delay](680-limit-by-queueing-delay.md) | A process's outstanding bytes grow while its link's queue is short. Each traffic class accepts a shorter queue than the one before. | Revised by [841](841-slow-link-with-a-short-queue.md) (the limit follows the link's rate) |
 | [681 Hedging by progress](681-hedging-by-progress.md) | A transfer is late if a duplicate would overtake it. Duplicates still feed an overload with 1,000 trainers. | Holds |
 | [682 Figures on stock hosts](682-figures-on-stock-hosts.md) | Close-to-model is half of 0.2's, but 10 s. 1,000 trainers complete their rounds. Most goals are missed. | Holds |
 | [178 Model distribution](178-model-distribution.md) | Members read slices through one relay hop while the holders pull their shards. | Revised by [630](630-distribution-on-stock-hosts.md) |
@@ -176,7 +176,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [34 Blobs repaired twice](34-blobs-repaired-twice.md) | A blob with an unreachable holder waits up to 10 s after the latest declaration. | Holds |
 | [82 Repair on separate machines](82-repair-on-separate-machines.md) | The rate grew with the links, and missed the goal of 2 hours. | Superseded by [39](39-final-figures-on-separate-machines.md) |
 | [125 Loss needs a repairable blob](125-loss-needs-a-repairable-blob.md) | A failed challenge counts only if the node could have rebuilt the shard. | Revised by [520](520-nodes-return-by-themselves.md) (a node's own declaration) |
-| [520 Nodes return by themselves](520-nodes-return-by-themselves.md) | A node's own key declares it lost, and reinstates it after a wait that doubles. | Holds |
+| [520 Nodes return by themselves](520-nodes-return-by-themselves.md) | A node's own key declares it lost, and reinstates it after a wait that doubles. | Revised by [744](744-blobs-without-a-repairer.md) (the floor of active nodes) and [753](753-outages-outlast-a-reinstatement.md) (the loss timer) |
 | [670 Config rows without the nodes' states](670-config-rows-without-node-states.md) | A change of a node's state stores no whole config, so one member adds at most 56 MB to the ledger in a day. | Holds |
 | [127 Challenges](127-challenges-without-ciphertext.md) | A holder answers with a hash keyed by a nonce, and sends no ciphertext. | Revised by [165](165-parity-checks.md) (lying holders) |
 | [128 Who may repair](128-who-may-repair.md) | The config and the blob's entry select who may read a blob for a repair. | Holds |
@@ -191,7 +191,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [315 Concurrent restorations](315-concurrent-restorations.md) | An empty node asks up to `data_shards` times as many repairers at once. | Revised by [651](651-one-bucket-for-background-work.md) (the shares) |
 | [650 One table of peer health](650-one-table-of-peer-health.md) | A process's transfers share one table, in which liars cannot cause an entry for a correct peer. Repair waits for a recipient. | Holds |
 | [651 One bucket for background work](651-one-bucket-for-background-work.md) | During round traffic, repair gets a constant tenth of a node's rate. Validators still postpone relocations. | Holds |
-| [211 Repair reserve and pushed updates](211-repair-reserve-and-pushed-updates.md) | The repair reserve grows as spare nodes get fewer. Senders that push are a reverted commit. | Holds |
+| [211 Repair reserve and pushed updates](211-repair-reserve-and-pushed-updates.md) | The repair reserve grows as spare nodes get fewer. Senders that push are a reverted commit. | Revised by [743](743-reserve-within-the-caps.md) (the reserve follows the caps) |
 
 ## Audit
 
@@ -263,7 +263,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [290 One list of conditions](290-one-list-of-conditions.md) | Alerts, `doctor`, `/readyz` and the page share detectors. Changes stay until acknowledged, and one liar silences nothing. | Holds |
 | [291 Status page and runbooks](291-status-page-and-runbooks.md) | A small script patches the page in place. Tests run the runbooks' own commands. | Holds |
 | [280 Access log](280-access-log.md) | One wrapper logs every reply with a body before it is sent. A reader that needs too many lines waits. | Revised by [533](533-a-blocked-log.md) (a blocked log) |
-| [533 A blocked log](533-a-blocked-log.md) | A line that the pipe does not take goes to a thread, with a bounded backlog. | Holds |
+| [533 A blocked log](533-a-blocked-log.md) | A line that the pipe does not take goes to a thread, with a bounded backlog. | Revised by [750](750-reads-without-a-log-line.md) (a server without a log refuses reads) |
 | [281 HTTP proxies](281-http-proxies.md) | Every connection can be a tunnel. A failing proxy is never bypassed, and loopback stays direct. | Revised by [531](531-end-to-end-ping.md) (stale tunnels) |
 | [532 Outdated addresses](532-outdated-addresses.md) | A server that cannot listen asks the validators for its address. One variable bootstraps every role. | Holds |
 | [282 Keys at rest](282-keys-at-rest.md) | The admin key takes OpenSSH's encryption, and each role has its own user and credentials. | Holds |
