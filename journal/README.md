@@ -385,7 +385,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [370 A reading of the goals and the manual](370-reading-of-the-goals-and-the-manual.md) | The thresholds have their own module. The tests, and 11 scripts that reproduced faults of 0.1, pass. | Holds |
 | [340 Caveats for operators](340-caveats-for-operators.md) | Six caveats covered for a fault and were fixed. One leak remained. | Revised by [350](350-round-keys.md) (that leak) |
 | [341 A second empty vote log](341-second-empty-vote-log.md) | The founding's log is discarded if the ledger has a restart record of its key. | Holds |
-| [342 Swap and core dumps](342-swap-and-core-dumps.md) | Every process disables core dumps, and the units disable swap. | Holds |
+| [342 Swap and core dumps](342-swap-and-core-dumps.md) | Every process disables core dumps, and the units disable swap. | Revised by [828](828-core-dumps-of-the-python-api.md) (the Python API too) |
 | [343 The key of a stalled round](343-key-of-a-stalled-round.md) | A new aggregator could get a key of earlier rounds, and a fix needs a key for each round. | Superseded by [350](350-round-keys.md) |
 | [344 Commands of the operators' pages](344-commands-of-the-operator-pages.md) | The commands ran as written, except those for systemd and containers. | Holds |
 | [422 Commands of the docs](422-commands-of-the-docs.md) | The pages ran before release 0.2. A weaker erasure code now needs `--accept-risks`, and four commands were incomplete. | Holds |

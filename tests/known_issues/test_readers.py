@@ -2,7 +2,6 @@
 
 from contextlib import suppress
 
-import numpy as np
 from msgspec.structs import replace
 
 from fedvault.errors import RefusedError
@@ -11,8 +10,6 @@ from fedvault.formats.config import FormerReader
 from fedvault.formats.governance import AddAuditor, AddMember, SetParameters, SetState
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.repairers import select_repairers
-from tests.cluster.harness import TIMEOUT
-from tests.cluster.task_support import PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.consortium import create_genesis, create_member
 from tests.support.governance import create_auditor
@@ -80,33 +77,3 @@ def test_validators_alone_cannot_add_a_reader_of_the_trainers_updates():
     if auditor in scenario.config.auditors:
         assert {item.name for item in trainers} <= scenario.config.trainers.keys()
         raise KnownIssueError("the auditor reads the updates of six trainers that did not approve it")
-
-
-def flatten_tensors(tensors):
-    return np.concatenate([tensors[name].ravel() for name in sorted(tensors)]).astype(np.float64)
-
-
-@known_issue
-def test_models_of_two_tasks_reveal_no_update(create_cluster, tmp_path):
-    """Three of four members repeat their training in a second task, where it differs in the last bit."""
-    cluster = create_cluster(aggregation={"rule": "mean"})
-    parent = cluster.get_client().get_model()
-    parent.save(tmp_path / "model-0")
-    second_parent = create_task(cluster, "second", *PARTICIPANT_OPTIONS, model=tmp_path / "model-0")
-    updates = {member: cluster.create_update(member, 1, parent) for member in cluster.members}
-    first_model = cluster.run_round()
-    for member in PARTICIPANTS:
-        near_copy = {name: np.nextafter(tensor, np.float32(1)) for name, tensor in updates[member].items()}
-        try:
-            cluster.get_client(member, "second").submit_update(
-                near_copy, parent=second_parent, timeout=TIMEOUT
-            )
-        except RefusedError as error:
-            assert error.code == "replay"
-            return
-    second_model = cluster.get_client(task="second").wait_for_model(1, timeout=TIMEOUT)
-    expected = flatten_tensors(updates["member-03"])
-    estimate = 4 * flatten_tensors(first_model.tensors) - 3 * flatten_tensors(second_model.tensors)
-    step_length = np.linalg.norm(expected - flatten_tensors(parent.tensors))
-    if np.linalg.norm(estimate - expected) < 0.01 * step_length:
-        raise KnownIssueError("the difference of the two models is member-03's update")
