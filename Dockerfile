@@ -9,7 +9,7 @@ FROM python:3.13-slim
 COPY --from=build /opt/fedvault /opt/fedvault
 RUN useradd --uid 7400 --user-group --no-create-home fedvault \
     && install -d -o fedvault -g fedvault -m 700 /var/lib/fedvault
-ENV PATH=/opt/fedvault/bin:$PATH FEDVAULT_HOME=/etc/fedvault
+ENV PATH=/opt/fedvault/bin:$PATH FEDVAULT_HOME=/etc/fedvault CACHE_DIRECTORY=/var/cache/fedvault
 USER 7400:7400
 ENTRYPOINT ["fedvault"]
 CMD ["--help"]

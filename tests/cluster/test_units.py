@@ -56,6 +56,9 @@ def run_unit(cluster, directory, organization, name, instance="0", extra_argumen
         return text.replace("/etc/fedvault", str(home)).replace("%d", str(credentials))
 
     variables = dict(item.split("=") for item in replace_paths(" ".join(unit["Environment"])).split())
+    for cache_name in unit["CacheDirectory"]:
+        (directory / cache_name).mkdir()
+        variables["CACHE_DIRECTORY"] = str(directory / cache_name)
     _, *arguments = shlex.split(replace_paths(unit["ExecStart"][0]))
     with ExitStack() as stack:
         for path in (home, credentials):

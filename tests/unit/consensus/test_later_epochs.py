@@ -6,17 +6,19 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import IntegrityError, RefusedError
+from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blocks import Header
 from fedvault.formats.encoding import Tag
+from fedvault.formats.governance import AddMember, SetParameters
+from fedvault.home.unused_validator_key import mark_validator_key_used
 from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, RefusalCause
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.validator import epoch_offers
 from fedvault.services.validator.data_directory import write_recovery_request
 from fedvault.services.validator.service import run_validator
-from tests.support.consortium import get_key
-from tests.support.governance import create_key_rotation
+from tests.support.consortium import create_member, get_key
+from tests.support.governance import create_approved_proposal, create_key_rotation
 from tests.support.grown_consortium import (
     LATER,
     RESTORED,
@@ -25,6 +27,7 @@ from tests.support.grown_consortium import (
     wait_for_latest_epoch,
 )
 from tests.support.validator_cluster import run_scenario
+from tests.support.validator_homes import create_validator_home, reserve_address
 
 
 def test_founders_with_old_disks_do_not_resume_their_epoch(tmp_path, monkeypatch):
@@ -141,5 +144,42 @@ def test_only_a_validator_that_is_up_to_date_names_the_cause_of_a_refusal(tmp_pa
         cluster.start(0)
         await cluster.wait_until_listening(0)
         assert UNCONFIRMED_REFUSAL in await read_refusal(cluster)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_newcomers_with_only_their_keys_complete_the_quorum_if_they_start_before_the_admission(tmp_path):
+    async def scenario(cluster):
+        changes = [SetParameters(governance_threshold=5)]
+        for member in map(create_member, (4, 5)):
+            endpoint = replace(member.validator, address=reserve_address(cluster.stack))
+            changes.append(AddMember(replace(member, validator=endpoint)))
+            options = create_validator_home(tmp_path, cluster.consortium.genesis, member.name)
+            mark_validator_key_used(options.home)
+            cluster.options.append(options)
+            cluster.endpoints.append(endpoint)
+        cluster.start(4, 5)
+        while not all((item.data_directory / "votes.log").exists() for item in cluster.options):
+            await asyncio.sleep(0.05)
+        for record in create_approved_proposal(cluster.consortium, cluster.ledger.head, *changes):
+            await cluster.submit_record(0, record)
+        await cluster.wait_until_ready(4, 5)
+
+        # An admitted key that has lost its log gets its next one only from a quorum.
+        await cluster.stop(5)
+        shutil.rmtree(cluster.options[5].data_directory)
+        cluster.start(5)
+        await cluster.wait_until_ready(5)
+        assert not list(cluster.options[5].data_directory.glob("votes*.discarded"))
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_validator_does_not_start_without_a_writable_cache_directory(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        await cluster.stop(0)
+        monkeypatch.setenv("CACHE_DIRECTORY", str(tmp_path / "unmounted" / "cache"))
+        with pytest.raises(InvalidInputError, match="set CACHE_DIRECTORY"):
+            await run_validator(cluster.options[0])
 
     run_scenario(tmp_path, scenario)

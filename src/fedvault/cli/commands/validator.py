@@ -27,13 +27,14 @@ def create_first_log(home: Path, data_directory: Path) -> None:
     This works once for each key. `serve validator` does it too, if it can write the home.
     """
     from fedvault.home.directory import Home
+    from fedvault.home.unused_validator_key import UNUSED_KEY_FILE_NAME
     from fedvault.services.validator.first_log import initialize_validator
 
     own_home = Home(home)
     if not initialize_validator(own_home, data_directory, own_home.genesis.consortium_id):
         raise InvalidInputError(
-            f"the validator key in {home} may have voted, so it gets no empty vote log: start the validator, "
-            "which recovers from the others"
+            f"{home} has no {UNUSED_KEY_FILE_NAME} for its validator key, so that key may have voted. Start "
+            "the validator: it gets a vote log by itself, before its admission or from a quorum of the others"
         )
     print_result({"data_directory": str(data_directory)}, f"{data_directory} has the validator's vote log")
 

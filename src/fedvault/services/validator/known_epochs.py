@@ -5,7 +5,7 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from fedvault.errors import DurabilityError, FedvaultError
+from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError
 from fedvault.home.trusted_epochs import apply_trusted_epoch, encode_trusted_epoch, read_trusted_epoch
 from fedvault.ledger.chain import Ledger
 from fedvault.remote.head_cache import read_cached_head
@@ -19,17 +19,25 @@ CACHE_DIRECTORY_VARIABLE = "CACHE_DIRECTORY"
 logger = logging.getLogger(__name__)
 
 
+def _check_writable(directory: Path) -> None:
+    if not os.access(directory if directory.exists() else directory.parent, os.W_OK | os.X_OK):
+        raise InvalidInputError(
+            f"cannot write in {directory}, where a validator keeps the epoch proofs that must outlast an old "
+            f"data directory; set {CACHE_DIRECTORY_VARIABLE} to a writable directory on another volume"
+        )
+
+
 class KnownEpochs:
     """Advances `ledger.trusted_epoch` to the latest epoch that the home or a stored copy proves.
 
-    One copy is in the cache directory. The other is in the data directory, because the first may be
-    read-only.
+    One copy is in the cache directory, which must be writable, and the other in the data directory.
     """
 
     def __init__(self, options: ServiceOptions, ledger: Ledger) -> None:
         self._ledger, verifier = ledger, ledger.verifier
         cache_directory = Path(os.environ.get(CACHE_DIRECTORY_VARIABLE) or options.bootstrap_path.parent)
         self._paths = [cache_directory / EPOCHS_FILE_NAME, options.data_directory / EPOCHS_FILE_NAME]
+        _check_writable(cache_directory)
         apply_trusted_epoch(options.home, verifier)
         stored_counts = [self._load_file(path) for path in self._paths]
         with suppress(OSError, FedvaultError):
@@ -53,4 +61,4 @@ class KnownEpochs:
                 create_directory(path.parent)
                 write_file(path, data)
             except (OSError, DurabilityError) as error:
-                logger.info("cannot keep the proofs of epoch %d in %s: %s", verifier.epoch, path, error)
+                logger.warning("cannot keep the proofs of epoch %d in %s: %s", verifier.epoch, path, error)
