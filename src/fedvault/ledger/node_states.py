@@ -86,18 +86,21 @@ def apply_node_state(transition: Transition, record: NodeStateRecord) -> None:
     transition.put_config(_replace_member(changed, owner, sequence=owner.sequence + 1))
 
 
-def check_declaration(config: Config, node_id: int) -> None:
+def check_declaration(config: Config, node_id: int, declarer: Declarer = "node") -> None:
     """Raise RefusedError unless the node may be declared lost automatically.
 
     After an outage of much of the store, enough active nodes must remain for a blob, also while one
     further member is down. Only the first member that fails may use those spare slots, because a small store
-    could otherwise never repair a dead node. From version 3, the blob has the narrowest stored code: its
-    repair must not wait because a wider code does not fit.
+    could otherwise never repair a dead node. From version 3, the validators need room only for the
+    narrowest stored code: its repair must not wait because a wider code does not fit.
     """
     owner, node = get_node_owner(config, node_id), config.nodes[node_id]
     if node.state == "lost":
         raise RefusedError(f"{node.name} is already lost", "replay")
-    codes = (config.storage.code, *(config.earlier_codes if config.version > 2 else ()))
+    codes = (
+        config.storage.code,
+        *(config.earlier_codes if config.version > 2 and declarer == "validators" else ()),
+    )
     code = min(codes, key=lambda item: item.shard_count)
     changed, shard_count = _replace_node_state(config, node_id, "lost"), code.shard_count
     message = f"without {node.name}, the active nodes cannot hold {shard_count} shards of a blob"
@@ -126,9 +129,14 @@ def _compute_history(
 
 
 def compute_reinstatement_time(config: Config, node: StorageNode) -> float | None:
-    """Return the Unix time from which the node may reinstate itself, if it is temporarily lost."""
+    """Return the Unix time from which the node may reinstate itself, if it is temporarily lost.
+
+    The validators' declaration has no wait while no new blob fits, because no round could end meanwhile.
+    """
     if node.loss_history is None or not node.is_temporarily_lost:
         return None
+    if node.loss_history.declared_by == "validators" and count_missing_slots(config, config.storage):
+        return node.loss_history.changed_ms / 1000
     period_count = min(1 << (node.loss_history.declaration_count - 1), MAX_WAIT_LOSS_PERIODS)
     wait_seconds = min(period_count * config.storage.lost_after_seconds, MAX_WAIT_SECONDS)
     return node.loss_history.changed_ms / 1000 + wait_seconds
@@ -136,7 +144,7 @@ def compute_reinstatement_time(config: Config, node: StorageNode) -> float | Non
 
 def create_loss_claim(config: Config, epoch: int, node_id: int) -> LossClaim:
     """Return what validators sign to declare the node lost; raise RefusedError if they must not."""
-    check_declaration(config, node_id)
+    check_declaration(config, node_id, "validators")
     owner, node = config.node_owners[node_id], config.nodes[node_id]
     return LossClaim(node_id, epoch, owner.sequence if config.version == 1 else node.reinstatement_count)
 

@@ -33,14 +33,15 @@ def select_repairers(
     repairer before them. A blob that can be rebuilt then always has a correct repairer.
 
     Suspended and removed members repair only a blob of which they hold every remaining shard. From version 3,
-    lost holders repair a blob that has no other: they may run again with their disks.
+    lost holders repair a blob that has no other: they may run again with their disks. Those members' nodes
+    then do so too if their shards suffice, because the others may never run.
     """
     affected_members = {config.node_owners[entry.holders[index]].name for index in shard_indexes}
     if not affected_members:
         return []
     holders = entry.holders[first_shard:] + entry.holders[:first_shard]
     sources = [node_id for node_id in holders if config.nodes[node_id].state != "lost"]
-    if not sources and config.version > 2:
+    if are_all_lost := not sources and config.version > 2:
         sources = list(holders)
     ranks = {
         node_id: (is_former_reader(config, owner.name, entry.blob.header), affected_members == {owner.name})
@@ -53,4 +54,7 @@ def select_repairers(
         repairers += node_ids
         if len(sources) - len(repairers) < entry.blob.header.code.data_shards:
             break
+    others = [node_id for node_id in sources if node_id not in ranks]
+    if are_all_lost and len(others) >= entry.blob.header.code.data_shards:
+        repairers += others
     return repairers or sources

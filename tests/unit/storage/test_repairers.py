@@ -49,6 +49,14 @@ def test_blob_that_only_suspended_members_still_hold_has_repairers():
     assert select_repairers(replace(config, members=members), ENTRY, [0, 1]) == [4, 6, 8]
 
 
+def test_lost_nodes_of_removed_members_repair_if_their_shards_suffice_and_all_holders_are_lost():
+    config = create_config(lost=ENTRY.holders)
+    for first_removed, expected in ((2, [0, 2, 4, 6, 8]), (3, [0, 2, 4])):
+        removed = (replace(member, state="removed") for member in config.members[first_removed:])
+        members = (*config.members[:first_removed], *removed)
+        assert select_repairers(replace(config, members=members), ENTRY, range(5)) == expected
+
+
 def test_member_does_not_repair_only_its_own_shard():
     config = create_config(draining=(0, 2))
     assert select_repairers(config, ENTRY, [0]) == [4, 6, 8, 2]
