@@ -16,3 +16,7 @@ opened, so that sum covers damage that it already had.
 
 **Cost.** With a year's 189,000 rows, the check takes 1.1 s of CPU time at each start. A later one blocks the node for 0.04 s while it copies the
 35 MB to memory.
+
+**Review.** A model that tested this fix found two fields of the file's header that still stopped the node. A flipped write version now counts as
+corruption (`test_header_that_forbids_writes_counts_as_corruption`). A flipped format version still ends the node with status 2 and the file's name,
+because it looks like a later release's file.

@@ -67,6 +67,15 @@ def test_flipped_bit_is_detected_or_changes_no_row(tmp_path):
     assert refused_count > 100
 
 
+def test_header_that_forbids_writes_counts_as_corruption(tmp_path):
+    contents = bytearray(write_rounds(tmp_path / "original", [0]))
+    contents[18] ^= 4  # The file format's write version.
+    (tmp_path / "copy").write_bytes(contents)
+    with pytest.raises(sqlite3.DatabaseError) as caught:
+        write_rounds(tmp_path / "copy", [1])
+    assert is_corruption(caught.value)
+
+
 def test_page_with_its_earlier_contents_is_detected(tmp_path):
     old, new = (write_rounds(tmp_path / "original", numbers) for numbers in (range(3), range(3, 5)))
     pages = [slice(start, start + PAGE_BYTES) for start in range(PAGE_BYTES, len(old), PAGE_BYTES)]

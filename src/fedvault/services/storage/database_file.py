@@ -119,6 +119,8 @@ class DatabaseFile:
 
     def _move_to_memory(self, error: sqlite3.OperationalError, unopened_path: Path | None = None) -> None:
         """Copy the last commit of the connection or of `unopened_path`, if the disk caused `error`."""
+        if self.is_in_memory and _get_error_code(error) == sqlite3.SQLITE_READONLY:
+            raise sqlite3.DatabaseError(f"the header is corrupt: {error}") from error
         if self.is_in_memory or _get_error_code(error) not in _ACCESS_CODES:
             raise error
         logger.error("continuing in memory until %s can be written: %s", self._path, error)
@@ -141,7 +143,7 @@ class DatabaseFile:
             return run()
         except sqlite3.OperationalError as error:
             self._move_to_memory(error)
-        return run()
+        return self._run_with_fallback(run)
 
     def execute(self, statement: str, parameters: Sequence[Any] = ()) -> sqlite3.Cursor:
         cursor = self._run_with_fallback(lambda: self._connection.execute(statement, parameters))
