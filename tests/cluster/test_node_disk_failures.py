@@ -7,8 +7,9 @@ import stat
 
 import pytest
 
+from fedvault.runtime.log_writer import NonBlockingHandler
 from tests.cluster.harness import wait_until
-from tests.support.faulty_servers import record_fault, run_faulty, start_faulty, wrap_method
+from tests.support.faulty_servers import record_fault, run_faulty, spawn_faulty, start_faulty, wrap_method
 from tests.support.storage import (
     get_gauge,
     get_owner,
@@ -53,6 +54,25 @@ def test_node_that_cannot_write_serves_with_its_new_key(create_cluster):
     start_faulty(cluster, set_file_size_limit, [name], 0, 0)
     cluster.run_cli("keys", "rotate", "storage-0", home=get_owner(name))
     wait_until(lambda: all(node.is_reachable for node in get_storage_status(cluster).nodes), interval=0.5)
+
+
+def close_log_reader():
+    @wrap_method(NonBlockingHandler, "__init__")
+    def initialize(original, handler, descriptor):
+        read_descriptor, write_descriptor = os.pipe()
+        os.close(read_descriptor)
+        original(handler, write_descriptor)
+
+
+def test_node_whose_log_has_no_reader_is_reported_and_takes_no_shard(create_cluster):
+    cluster, name = create_cluster(), "member-00-storage-0"
+    cluster.kill(name)
+    spawn_faulty(cluster, close_log_reader, [name], ())
+    node = wait_until(lambda: next((n for n in get_storage_status(cluster).nodes if n.disk_fault), None))
+    assert (node.name, node.is_reachable) == (name, False) and "access log" in node.disk_fault
+    assert cluster.get_status(name).state == "recovering"
+    cluster.run_round()
+    assert not any(name in locate_shards(cluster, 1, member) for member in ("", *cluster.members))
 
 
 def report_full_disk_while_trash_has_files(data_directory):

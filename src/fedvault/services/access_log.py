@@ -41,6 +41,12 @@ logger = logging.getLogger("fedvault.access")
 logger.setLevel(logging.INFO)
 
 
+def check_log() -> None:
+    """Raise UnavailableError while a line would be lost."""
+    if is_log_failing():
+        raise UnavailableError("it cannot write its access log, so it sends blobs only to repairs")
+
+
 def log_event(event: str, **fields: object) -> None:
     for name, value in fields.items():
         if isinstance(value, str) and len(value) > MAX_TEXT_CHARACTERS:
@@ -148,8 +154,8 @@ class AccessLog:
                 return
             await budget.take_line(self._read_clock)
         is_repair = reader.role == "storage" and isinstance(call.request, _REPAIR_REQUESTS)
-        if is_log_failing() and not is_repair:
-            raise UnavailableError("the server cannot write its access log, so it sends no blob")
+        if not is_repair:
+            check_log()
         self._logged_events.add(event)
         task, round_number, member, shard_root = blob
         log_event(

@@ -17,6 +17,7 @@ from fedvault.formats.requests import GetStatus, Status
 from fedvault.network.server import Call
 from fedvault.runtime.loop import stop_process
 from fedvault.runtime.tasks import start_background_task
+from fedvault.services.access_log import check_log
 from fedvault.services.owner_marker import MARKER_NAME, DirectoryOwner, read_marker
 
 # However many callers ask, a check starts at most this often.
@@ -78,6 +79,8 @@ class DiskCheck:
             fault = await asyncio.to_thread(self._test_directory)
             if fault is None and self._check_writes:
                 await self._check_writes()
+            if fault is None:
+                check_log()
         except OSError as error:
             fault = f"cannot write in its data directory: {error.strerror}"
         except FedvaultError as error:

@@ -19,6 +19,7 @@ from fedvault.remote.missing_shards import MissingShards
 from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval
 from fedvault.remote.timed_votes import collect_timed_votes
 from fedvault.runtime.tasks import run_with_timeout
+from fedvault.services.access_log import check_log
 from fedvault.services.storage.assignments import FIRST_POSITION, NEVER, Assignment
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.pacer import BYTE_RATE_PER_MBIT
@@ -138,6 +139,7 @@ class OwnStateController:
     async def _reinstate_if_complete(self, sequence: int) -> None:
         node = self._node
         await node.is_inventory_complete.wait()
+        check_log()
         await asyncio.to_thread(node.files.check_writes, node.replica.state.round.number)
         if not await self._is_missing_shards():
             await self._set_state("active", sequence, "it can write, and lacks no shard that could move")

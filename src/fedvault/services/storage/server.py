@@ -14,7 +14,9 @@ from fedvault.formats.encoding import decode
 from fedvault.formats.model_requests import ExpectModel, PullModelShard, ReadModelSlice
 from fedvault.formats.requests import GetStatus, ListShards, ReadShard, Status, StoreShard
 from fedvault.network.server import Call, Server
+from fedvault.runtime.log_writer import is_log_failing
 from fedvault.runtime.tasks import wait_at_most
+from fedvault.services.access_log import check_log
 from fedvault.services.storage.adoption import DATA_LOSS_PROPERTY
 from fedvault.services.storage.challenges import Challenger
 from fedvault.services.storage.collector import Collector
@@ -187,7 +189,7 @@ class StorageServer:
         if data_loss_time := node.database.get_property(DATA_LOSS_PROPERTY):
             gauges["seconds_since_data_loss"] = time.time() - decode(data_loss_time, float)
         return Status(
-            "ready" if self._is_ready.is_set() else "recovering",
+            "ready" if self._is_ready.is_set() and not is_log_failing() else "recovering",
             replica.header.height,
             replica.state.round.number,
             time.time(),
@@ -195,6 +197,7 @@ class StorageServer:
         )
 
     async def _create_report(self, request: storage.GetNodeReport) -> storage.NodeReport:
+        check_log()
         node, database = self._node, self._node.database
         with suppress(TimeoutError):
             async with asyncio.timeout(REPORT_WAIT_SECONDS):

@@ -17,6 +17,7 @@ from fedvault.formats.statements import SignedStatement
 from fedvault.formats.storage_requests import StoreRepairedShard
 from fedvault.ledger import authorization
 from fedvault.ledger.heads import Head
+from fedvault.services.access_log import check_log
 from fedvault.services.storage.access import STATE_WAIT_SECONDS
 from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.move_admission import MoveAdmission
@@ -197,6 +198,7 @@ class Uploads:
                 f"got shard_index={claim.shard_index} with {length} bytes, "
                 f"expected an index below {geometry.shard_count} and {geometry.shard_bytes} bytes"
             )
+        check_log()
         table = await self.authorize(peer, request)
         if purpose != "repair":
             node.pacer.record_round_traffic(blob.header.length)
