@@ -415,6 +415,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [709](709-install-after-a-full-disk.md) | `found install` could not be repeated | Holds |
 | [710](710-group-keys-from-anyone.md) | Anyone could generate the first group keys | Holds |
 | [711](711-shards-of-another-chain.md) | Storage nodes hung on, or deleted the shards of, another chain | Holds |
+| [712](712-homes-without-the-marker-or-a-cache.md) | Two fixes relied on a writable, complete home | Holds |
 | [720](720-the-ledger-names-the-decryption-key.md) | # A replaced decryption key opened the member's later updates | Holds |
 | [721](721-runbooks-with-separate-keys.md) | # Runbooks failed with the keys separated | Holds |
 | [722](722-the-ledger-checks-a-new-code.md) | # Two proposals left less redundancy than either stated | Holds |
@@ -510,3 +511,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [874](874-wrong-training-that-stays-accepted.md) | Wrong training that stays accepted | Holds |
 | [875](875-proposals-across-the-upgrade.md) | Proposals across the upgrade | Holds |
 | [876](876-open-erasures-and-approvals.md) | Open erasures and approvals of auditors | Holds |
+| [885](885-what-the-fixes-leave-open.md) | What the fixes leave open | Holds |

@@ -3,7 +3,10 @@
 from contextlib import suppress
 from unittest import mock
 
+import pytest
+
 from fedvault import RefusedError, UnavailableError
+from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT
 from tests.compatibility.fixture_support import extract_fixture
 from tests.compatibility.write_fixture import open_cluster
@@ -52,6 +55,26 @@ def test_member_that_loses_its_reserved_adapter_and_its_shards_submits_another(c
     cluster.start()
     try:
         cluster.get_client(MEMBER).submit_update(second, 1, timeout=TIMEOUT)
+    except RefusedError as error:
+        assert error.code == "conflict"
+        raise KnownIssueError("the member misses the round") from error
+
+
+@known_issue
+def test_member_whose_reserved_update_is_revoked_submits_another(cluster):
+    """The update's first certificate is in an abandoned round, so it can be revoked before its second."""
+    client, parent = cluster.get_client(MEMBER), cluster.get_client().get_model()
+    first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
+    client.submit_update(first, parent=parent, timeout=TIMEOUT)
+    execute_proposal(cluster, "--rollback", 0)
+    with (
+        mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError),
+        pytest.raises(CrashError),
+    ):
+        client.submit_update(first, parent=parent, timeout=TIMEOUT)
+    cluster.run_cli("revoke", "--round", 1, "--reason", "test", home=MEMBER)
+    try:
+        client.submit_update(second, parent=parent, timeout=TIMEOUT)
     except RefusedError as error:
         assert error.code == "conflict"
         raise KnownIssueError("the member misses the round") from error

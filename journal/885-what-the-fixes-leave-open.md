@@ -1,0 +1,16 @@
+# 885. What the fixes leave open
+
+A model compared the README's known issues with the limits that the entries from 695 on admit. It attempted no fix. These got an expected failure in
+`tests/known_issues`:
+
+| Limit | Entry | File |
+| --- | --- | --- |
+| A decided round waits after every aggregator is replaced, or once its replaced code does not fit | [731](731-replacing-every-aggregator.md), [728](728-rounds-with-a-replaced-code.md) | `test_decided_rounds.py` |
+| A shard cannot move after 32 departures; a flipped format version stops a node | [749](749-unrepairable-blobs.md), [742](742-checksum-of-the-node-database.md) | `test_store_limits.py` |
+| A duplicate dismissal closes a repeated dispute, which is now reproduced | [876](876-open-erasures-and-approvals.md) | `test_audits.py` |
+| An aggregator's member cannot replay; a repair's read can lack its log line | [822](822-false-statements-of-audit-commands.md), [750](750-reads-without-a-log-line.md) | `test_audits.py` |
+| A member whose reserved update is revoked misses the round | [762](762-reservation-after-the-upload.md) | `test_submissions.py` |
+
+The README's rows that name no test are either the chosen behavior, which another test asserts, or depend on a race that no test controls yet.
+
+The expected failure for near copies in a second task ([787](787-open-issues-and-their-tests.md)) passes since [800](800-update-in-another-dtype.md), and is deleted.
