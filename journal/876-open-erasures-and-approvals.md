@@ -11,4 +11,4 @@ finished task to keys that a later proposal had admitted with `--withhold-task`.
 
 **Test:** `test_open_erasure_does_not_undo_a_later_annulment`, `test_open_approval_does_not_cover_a_later_admission`.
 
-A duplicate `--dismiss-dispute` may still dismiss a repeated dispute of the same rounds. That was found by reading, and is not reproduced.
+A duplicate `--dismiss-dispute` still dismisses a repeated dispute of the same rounds ([885](885-what-the-fixes-leave-open.md)).

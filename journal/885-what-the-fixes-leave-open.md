@@ -11,6 +11,6 @@ A model compared the README's known issues with the limits that the entries from
 | An aggregator's member cannot replay; a repair's read can lack its log line | [822](822-false-statements-of-audit-commands.md), [750](750-reads-without-a-log-line.md) | `test_audits.py` |
 | A member whose reserved update is revoked misses the round | [762](762-reservation-after-the-upload.md) | `test_submissions.py` |
 
-The README's rows that name no test are either the chosen behavior, which another test asserts, or depend on a race that no test controls yet.
+The README's rows that name no test have none yet. Most are a chosen trade-off, or depend on a race.
 
 The expected failure for near copies in a second task ([787](787-open-issues-and-their-tests.md)) passes since [800](800-update-in-another-dtype.md), and is deleted.
