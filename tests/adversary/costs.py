@@ -9,7 +9,7 @@ The rows of the table in docs/limits.md consist of:
 - Disk for its updates: 1 certified and 4 uncertified shards a round.
 - Disk for models: only as an aggregator: all 14 shards of each attested model, of which 13 are collected.
 - Disk for repaired shards: 256 shards at a time, of moves that are due and that it may commit.
-- Memory for connections: 64 MiB of messages and one reply more, 512 connections of 0.7 MiB, and 4096 calls of
+- Memory for connections: 64 MiB of messages and one reply more, 256 connections of 0.7 MiB, and 4096 calls of
   10 KiB.
 - Memory for decoding: briefly, 32 times those 64 MiB.
 - Memory for pending records: 32 times 176 MiB: 24 MiB in its own quotas, and 4 MiB of valid records through

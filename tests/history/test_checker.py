@@ -226,6 +226,10 @@ def refuse_as_replay(history):
     history.repeat_at_end(history.find("submit", round=2)).error = "replay"
 
 
+def refuse_kept_update_as_erased(history):
+    history.repeat_at_end(history.find("submit", round=2)).error = "erased"
+
+
 def refuse_update_from_restored_model(history):
     history.repeat_at_end(history.find("submit", parent=1)).error = "replay"
 
@@ -410,6 +414,7 @@ CORRUPTIONS = {
         report_ready_before_catching_up,
         return_erased_update,
         report_kept_update_as_erased,
+        refuse_kept_update_as_erased,
         demand_parent_before_rollback,
         report_finish_too_early,
     ],

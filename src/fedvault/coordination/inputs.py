@@ -18,9 +18,8 @@ from fedvault.formats.statements import Statement
 # Failing reads from holders can fill the link, so those from peers precede them. A sender can announce an
 # update and then stall, so a certified one precedes it.
 PEER_PRIORITY, CERTIFIED_PRIORITY, ANNOUNCED_PRIORITY, FIRST_STANDBY_PRIORITY = -1, 0, 1, 2
-# The plaintext of the unfinished reads with one priority. It bounds the memory of their ciphertext. An update
-# has ten holders, and a link of stock hosts needs about 100 busy connections.
-MAX_READING_BYTES = 400 * 10**6
+# The plaintext of the unfinished reads with one priority. It bounds the memory of their ciphertext.
+MAX_READING_BYTES = 128 * 10**6
 MAX_READ_COUNT = 96
 # The older reads of one certified update count as at most MAX_STALLED_BYTES, so that its silent holders do
 # not leave the link idle. If they did not count, each STALLED_READ_SECONDS could add MAX_READING_BYTES.

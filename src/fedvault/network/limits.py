@@ -89,7 +89,7 @@ class Limits:
     # loses its oldest one, and an organization its data connections first. So neither dead connections nor
     # another peer's can lock a peer out.
     max_connections: int = 16384
-    max_connections_per_organization: int = 512
+    max_connections_per_organization: int = 256
     max_handshakes: int = 512
     max_refused_connections: int = 32
     # A refused connection stays open, unparsed, for this long: an immediate close could reset it before

@@ -5,7 +5,6 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
-from fedvault.coordination import inputs
 from fedvault.coordination.view import RoundView
 from fedvault.formats import round_records as records
 from fedvault.formats.blobs import list_holders
@@ -16,7 +15,7 @@ from tests.simulation.rounds.members import VERDICTS
 from tests.simulation.rounds.payloads import compute_rows, describe_model, get_rows
 from tests.support.independent_verifier import compute_expected_factors
 
-MAX_READING_BYTES = inputs.MAX_READING_BYTES
+MAX_READING_BYTES = 128 * 10**6
 MIN_OVERDUE_SECONDS = 30
 MAX_DUPLICATE_RATIO = 0.25
 MAX_ENTRIES_PER_ITEM = 8

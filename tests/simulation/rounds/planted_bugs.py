@@ -237,7 +237,7 @@ PLANTED_BUGS = {
     ),
     "unbounded_reads": create_bug(
         "bytes at once",
-        Scenario(Setting(16, (1,) * 5, 15_000_000), arrival_seconds=0),
+        Scenario(LARGE, arrival_seconds=0),
         (inputs, "MAX_READING_BYTES", 10**12),
     ),
     "measurements_are_forgotten": create_bug(

@@ -22,8 +22,9 @@ def healthy_burst(setting):
     return measure_costs(create_scenario(setting, "healthy", 0), 0)
 
 
-def test_each_machine_of_a_committee_reads_at_most_once_in_a_healthy_burst(healthy_burst):
-    assert 1 <= healthy_burst.read_ratio <= 5 / 3
+def test_standbys_read_only_on_idle_links_in_a_healthy_burst(setting, healthy_burst):
+    """Five aggregators fill their links. If all members aggregate, theirs have room."""
+    assert 1 <= healthy_burst.read_ratio < (1.05 if len(setting.machine_counts) == 5 else 1.5)
 
 
 @pytest.mark.parametrize(

@@ -28,6 +28,17 @@ class PacedRound(Round):
         self._times = dict.fromkeys(self.committee, 0.0)
         self.close()
 
+    def create_coordinator(self, machine):
+        """A poll lists the running reads first, but the transfer scheduler orders them by priority."""
+        coordinator = super().create_coordinator(machine)
+
+        def poll(now, original=coordinator.poll):
+            effects = original(now)
+            return effects._replace(jobs=sorted(effects.jobs, key=lambda job: getattr(job, "priority", 0)))
+
+        coordinator.poll = poll
+        return coordinator
+
     def run_job(self, machine, job):
         if isinstance(job, jobs.ReadInput):
             elapsed, self._times[machine] = min(self.now - self._times[machine], 0.05), self.now
