@@ -10,7 +10,7 @@ from tests.history.reference import Reference
 NODE, OTHER_NODE = "member-01-storage-0", "member-01-storage-1"
 
 
-def list_violations(outages=(), damage_times=(), repair_times=(), name=NODE, **loss):
+def list_violations(outages=(), damage_times=(), repair_times=(), final_kills=(), name=NODE, **loss):
     """Record 3 commits at 280 s. Record 5, which declares NODE lost, commits at 300 s."""
     defaults = {"name": NODE, "member": "member-01", "lost_after_seconds": 39, "ledger_index": 5}
     defaults |= {"reinstated_index": -1, "has_votes": True}
@@ -19,6 +19,10 @@ def list_violations(outages=(), damage_times=(), repair_times=(), name=NODE, **l
         *(Event("injector", "fault", {"names": [name]}, *times) for times in outages),
         *(Event("injector", "damage_disk", {"name": name}, time, time) for time in damage_times),
         *(Event("injector", "await_repair", {}, time, time) for time in repair_times),
+        *(
+            Event("injector", "final_kill", {"names": [name], "record_count": count}, time, time)
+            for time, count in final_kills
+        ),
         *(
             Event("member-00", "list_records", read, time, time, {"count": count})
             for time, count in ((280, 3), (280, 4), (300, 5), (300, 6))
@@ -39,6 +43,8 @@ def list_violations(outages=(), damage_times=(), repair_times=(), name=NODE, **l
         pytest.param({"outages": [(200, 257)]}, {"outages": [(200, 255)]}, id="long_after_the_outage"),
         pytest.param({"outages": [(200, 270)]}, {"reinstated_index": 3}, id="twice_for_one_outage"),
         pytest.param({"outages": [(260, 300)]}, {"name": OTHER_NODE}, id="outage_of_another_node"),
+        pytest.param({"final_kills": [(260, 5)]}, {"final_kills": [(260, 6)]}, id="before_the_final_kill"),
+        pytest.param({"final_kills": [(260, 5)]}, {"final_kills": [(262, 5)]}, id="soon_after_a_final_kill"),
         pytest.param(
             {"outages": [(250, 270), (274, 300)]}, {"outages": [(250, 270), (276, 300)]}, id="two_outages"
         ),
