@@ -3,7 +3,7 @@
 Revises [592](592-second-reading-of-the-changed-tests.md) and [691](691-whole-suite-and-second-reading.md).
 
 A model that wrote none of the changes read every hunk that replaces or deletes a line of `tests/` or `docs/limits.md` between bc2ea0d and 00afda1, and
-from there to 14639f8. A test that was added and changed again within 00afda1 has no earlier form to compare. Of the new files, it read those with clusters or real timers only in part.
+from there to 14639f8. A test that was added and changed again within 00afda1 has no earlier form to compare. Of the new tests, it read those in `tests/cluster`, and searched the others for timers.
 
 ## Restored
 
