@@ -60,3 +60,9 @@ The expected failure in which an aggregator's member replays a round was deleted
 No new test that I read asserts a duration or waits for a state that ends by itself. The correct node that cannot write stays lost, because its check of writes uses the broken directory.
 Two have timeouts below the harness's: a read of 30 s in `test_stale_receipts.py`, and a wait of 60 s for a block in `test_later_epochs.py`.
 The expected failure of the isolated founders fails the suite if they take over 120 s to become ready.
+
+## A home that releases its reservation
+
+Since bf5b759, a home deletes its record of an update that over `parity_shards` holders have lost. By reading the code, that permits no second request within the tolerances: each request
+follows a quorum's stored reservation, and two quorums of one set share a correct validator. But the validators are then the only guard. If the update is lost, and in the same round
+over f of them lose their disks or their set changes enough, a correct member can sign two requests. I did not reproduce that.
