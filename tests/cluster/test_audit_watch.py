@@ -22,13 +22,16 @@ from tests.support.faulty_servers import run_faulty
 from tests.support.storage import get_shard_root, list_shard_copies
 
 MEMBERS = [f"member-{index:02}" for index in range(5)]
+CLUSTER_OPTIONS = {
+    "storage_nodes": 1,
+    "aggregation": {"aggregators": MEMBERS, "threshold": 3},
+    "rounds": {"min_updates": 3},
+}
 
 
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster):
-    return create_module_cluster(
-        5, storage_nodes=1, aggregation={"aggregators": MEMBERS, "threshold": 3}, rounds={"min_updates": 3}
-    )
+    return create_module_cluster(5, **CLUSTER_OPTIONS)
 
 
 @contextmanager
@@ -119,8 +122,10 @@ def test_false_exclusion_by_three_aggregators_is_disputed(cluster, reason):
     assert cluster.get_client().list_disputes() == []
 
 
-def test_false_exclusion_as_unreadable_is_not_confirmed_and_alerts_every_member(cluster):
+def test_false_exclusion_as_unreadable_is_not_confirmed_and_alerts_every_member(create_cluster):
     """The auditor sees the same if the holders were down until the round ended."""
+    # The round stays incomplete, which every later watch of a shared cluster would report.
+    cluster = create_cluster(5, **CLUSTER_OPTIONS)
     colluders = cluster.list_names("aggregator")[:3]
     with run_faulty(cluster, behaviors.exclude_valid_input, colluders, MEMBERS[-1], "unreadable"):
         current = ControlledRound(cluster)
