@@ -10,6 +10,7 @@ A model compared the README's known issues with the limits that the entries from
 | A duplicate dismissal closes a repeated dispute, which is now reproduced | [876](876-open-erasures-and-approvals.md) | `test_audits.py` |
 | An aggregator's member cannot replay; a repair's read can lack its log line | [822](822-false-statements-of-audit-commands.md), [750](750-reads-without-a-log-line.md) | `test_audits.py` |
 | A member whose reserved update is revoked misses the round | [762](762-reservation-after-the-upload.md) | `test_submissions.py` |
+| Concurrent submissions to two tasks both pass the near-copy check | [800](800-update-in-another-dtype.md) | `test_submissions.py` |
 
 The README's rows that name no test have none yet. Most are a chosen trade-off, or depend on a race.
 

@@ -1,13 +1,16 @@
 """Known issues of submissions that are interrupted, or that skip the client's checks."""
 
+import asyncio
 from contextlib import suppress
 from unittest import mock
 
 import pytest
 
 from fedvault import RefusedError, UnavailableError
+from fedvault.remote.shard_writer import Upload
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT
+from tests.cluster.task_support import create_task
 from tests.compatibility.fixture_support import extract_fixture
 from tests.compatibility.write_fixture import open_cluster
 from tests.known_issues.support import KnownIssueError, known_issue
@@ -78,3 +81,31 @@ def test_member_whose_reserved_update_is_revoked_submits_another(cluster):
     except RefusedError as error:
         assert error.code == "conflict"
         raise KnownIssueError("the member misses the round") from error
+
+
+@known_issue
+def test_concurrent_near_copies_are_not_saved_in_two_tasks(cluster, tmp_path):
+    """The second task's submission starts and ends during the first one's upload."""
+    cluster.run_round().save(tmp_path)
+    create_task(cluster, "second", model=tmp_path)
+    update = cluster.create_update(MEMBER, 2)
+    pending_copies = [{name: values * (1 + 2**-20) for name, values in update.items()}]
+    clients = {task: cluster.get_client(MEMBER, task) for task in ("default", "second")}
+    complete_upload = Upload.complete
+
+    def submit_update(task, tensors):
+        clients[task].submit_update(tensors, parent=clients[task].get_model(timeout=TIMEOUT), timeout=TIMEOUT)
+
+    async def submit_copy_and_upload(upload, config):
+        if pending_copies:
+            await asyncio.to_thread(submit_update, "second", pending_copies.pop())
+        return await complete_upload(upload, config)
+
+    try:
+        with mock.patch.object(Upload, "complete", submit_copy_and_upload):
+            submit_update("default", update)
+    except RefusedError as error:
+        assert error.code == "replay"
+        return
+    assert not pending_copies
+    raise KnownIssueError("both tasks have certified the same training")
