@@ -24,6 +24,7 @@ ARCHITECTURES = {
 
 
 def save_base(directory, class_name, settings):
+    torch.manual_seed(0)
     model_class = getattr(transformers, class_name)
     settings = {key: dict(value) if isinstance(value, dict) else value for key, value in settings.items()}
     model_class(model_class.config_class(**settings)).save_pretrained(directory / "base")
@@ -133,3 +134,19 @@ def test_running_statistics_that_training_changes_are_refused(tmp_path):
     for check in (local_round.check_gradients, lambda: check_base_model(model, spec)):
         with pytest.raises(InvalidInputError, match="Running statistics"):
             check()
+
+
+def test_float32_base_with_merged_pissa_training_is_refused(tmp_path):
+    base = save_base(tmp_path, "LlamaForCausalLM", DECODER)
+    model, spec = pin_model(tmp_path, base, init_lora_weights="pissa", target_modules=["q_proj"])
+    for parameter in model.parameters():
+        if parameter.requires_grad:
+            parameter.data += 1e-3
+    with pytest.raises(InvalidInputError, match="nor merge an adapter"):
+        check_base_model(peft.PeftModel.from_pretrained(model.merge_and_unload(), tmp_path / "model-0"), spec)
+
+
+def test_pissa_model_that_is_widened_after_its_load_is_accepted(tmp_path):
+    base = save_base(tmp_path, "LlamaForCausalLM", DECODER).bfloat16()
+    model, spec = pin_model(tmp_path, base, init_lora_weights="pissa", target_modules=["q_proj"])
+    check_base_model(model.float(), spec)

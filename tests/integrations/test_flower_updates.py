@@ -208,3 +208,16 @@ def test_tied_parameter_may_hold_the_values_of_either_name(tmp_path):
     with observer.observe_models():
         model(input_ids=torch.zeros(1, 2, dtype=torch.long))
     assert observer.check_update(start)
+
+
+def test_evaluation_may_begin_with_a_reference_pass(cluster):
+    parent, model = cluster.get_client().get_model(), training.load_tiny_model()
+    load_adapter_tensors(model, parent.tensors)
+    observer, rows = ModelObserver(parent.spec, parent.tensors, None), torch.zeros(1, 2, dtype=torch.long)
+    with observer.observe_models(needs_gradients=False), torch.no_grad():
+        with model.disable_adapter():
+            model(input_ids=rows)
+        with pytest.raises(InvalidInputError, match="disabled in every forward pass"):
+            observer.check_models()
+        model(input_ids=rows)
+    assert observer.check_models()

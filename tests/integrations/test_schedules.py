@@ -201,3 +201,19 @@ def test_finite_stream_is_repeated_until_the_last_round(create_task, tmp_path, p
     with task.run_responding_peers():
         trainer.train()
     assert (len(task.get_models(MEMBER)), len(recorder.groups)) == (3, step_count)
+
+
+def test_scheduler_that_returns_rates_instead_of_factors_is_refused(create_task, tmp_path):
+    task = create_task(HYPERPARAMETERS, steps=4, last_round=1)
+    trainer, _ = create_trainer_with_scheduler(task, tmp_path, lambda item: LambdaLR(item, lambda _: 1e-3))
+    with task.run_responding_peers(), pytest.raises(InvalidInputError, match="expected a peak of 1"):
+        trainer.train()
+
+
+def test_round_after_the_deletion_of_steps_has_a_whole_epoch(create_task, tmp_path):
+    task = create_task(HYPERPARAMETERS, steps=3, last_round=2)
+    trainer, recorder = create_trainer(task, tmp_path)
+    task.change_plan({}, steps=None)
+    with task.run_responding_peers():
+        trainer.train()
+    assert len(recorder.groups) == 3 + 4

@@ -8,9 +8,15 @@ from typing import Any
 import torch
 from safetensors import safe_open
 
-# A second load, or a merge, errs by about as much as one load subtracts. Another device or dtype errs by a
-# rounding of the weights.
-_SUBTRACTED_TOLERANCE, _ROUNDING_TOLERANCE = 0.1, 2**-7
+# Errors as fractions of what one load subtracts. A second load errs by about 1, and a merge by the trained
+# change. Rounding the weights to 16 bits moves the components by more than another device does.
+_TOLERANCE, _16_BIT_TOLERANCE = 2e-3, 0.1
+
+
+def _find_narrowest_dtype(rows: Any) -> Any:
+    """A script can widen its model after the load."""
+    dtypes = (torch.bfloat16, torch.float16, rows.dtype)
+    return next((dtype for dtype in dtypes if torch.equal(rows.to(dtype).to(rows.dtype), rows)), rows.dtype)
 
 
 @dataclass(frozen=True)
@@ -24,11 +30,11 @@ class Rewrite:
 
     def has_rows(self, rows: Any, path: Path, key: str) -> bool:
         """Return whether `rows` begin the tensor `key` of the safetensors file `path`, rewritten once."""
-        stored, subtracted = _compute_rows(
-            self, path, path.stat().st_ctime_ns, key, len(rows), rows.dtype, rows.device
-        )
+        dtype, change_time = _find_narrowest_dtype(rows), path.stat().st_ctime_ns
+        stored, subtracted = _compute_rows(self, path, change_time, key, len(rows), dtype, rows.device)
         error = (rows.float().cpu() - (stored - subtracted)).norm()
-        return bool(error <= _SUBTRACTED_TOLERANCE * subtracted.norm() + _ROUNDING_TOLERANCE * stored.norm())
+        tolerance = _16_BIT_TOLERANCE if dtype.itemsize == 2 else _TOLERANCE
+        return bool(error <= tolerance * subtracted.norm() + torch.finfo(dtype).eps * stored.norm())
 
 
 @lru_cache(maxsize=4096)

@@ -49,6 +49,10 @@ def _find_peft_models(module: Any) -> list[Any]:
     return [model for model in models if not layers.isdisjoint(model.modules())]
 
 
+def _has_disabled_adapter(module: Any) -> bool:
+    return any(isinstance(item, BaseTunerLayer) and item.disable_adapters for item in module.modules())
+
+
 class ModelObserver:
     """The checks of one training call, which received `start`.
 
@@ -60,6 +64,7 @@ class ModelObserver:
     ) -> None:
         self._spec, self._start, self._base_model_directory = spec, start, base_model_directory
         self._errors: list[str] = []
+        self._has_reference_pass = False
         self._model: Any = None
 
     @contextmanager
@@ -71,6 +76,10 @@ class ModelObserver:
             if torch.compiler.is_compiling() or threading.get_ident() != thread_id:
                 return
             if (needs_gradients and not torch.is_grad_enabled()) or module in seen_modules:
+                return
+            if not needs_gradients and _has_disabled_adapter(module):
+                # A reference pass, as in DPO, can precede the adapter's own.
+                self._has_reference_pass = True
                 return
             seen_modules.update(module.modules())
             for model in _find_peft_models(module):
@@ -89,8 +98,9 @@ class ModelObserver:
 
     def check_models(self) -> bool:
         """Return whether a PeftModel ran; raise InvalidInputError if each one that ran is wrong."""
-        if self._model is None and self._errors:
-            raise InvalidInputError(f"the Flower client's PeftModel: {self._errors[0]}")
+        if self._model is None and (self._errors or self._has_reference_pass):
+            cause = self._errors[0] if self._errors else "its adapter is disabled in every forward pass"
+            raise InvalidInputError(f"the Flower client's PeftModel: {cause}")
         return self._model is not None
 
     def check_update(self, update: Tensors) -> bool:

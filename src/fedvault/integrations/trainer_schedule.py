@@ -11,6 +11,9 @@ from transformers.trainer_utils import has_length
 
 from fedvault.errors import InvalidInputError
 
+# A warm-up reaches half of its peak long before this step.
+_MAX_WARMUP_STEP_COUNT = 10**6
+
 
 def _describe_function(function: Any) -> tuple[Any, Any]:
     """Return a value that is equal for equal partial functions."""
@@ -46,6 +49,16 @@ class Schedule:
     def is_custom(self) -> bool:
         """Whether the arguments describe a function, and the scheduler has another."""
         return not self._follows_arguments and self._create_function(self._max_steps) is not None
+
+    def check_peak_factor(self) -> None:
+        """Raise InvalidInputError if a LambdaLR returns rates, which the plan's rate would multiply."""
+        if isinstance(self._scheduler, LambdaLR):
+            factors = map(self._scheduler.lr_lambdas[0], range(_MAX_WARMUP_STEP_COUNT))
+            if all(factor < 0.5 for factor in factors):
+                raise InvalidInputError(
+                    "the LambdaLR's factors stay below 0.5, expected a peak of 1, which the plan's "
+                    "learning_rate multiplies. Divide its function by its maximum"
+                )
 
     def set_arguments(self, values: Mapping[str, Any]) -> None:
         """Apply TrainingArguments of the schedule; raise InvalidInputError if that needs a new Trainer."""

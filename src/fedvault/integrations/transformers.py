@@ -387,8 +387,11 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             return None
 
         if parent := self._consortium.run_request(complete_round):
-            self._origin_step = state.global_step
+            self._origin_step, had_steps = state.global_step, self._steps_per_round is not None
             self._set_parent(parent)
+            if had_steps and self._steps_per_round is None:
+                # The next round lasts a whole epoch, not the remainder of this one.
+                control.should_epoch_stop = True
             self._load_parent(state, control)
         elif self._round.progress.max_learning_rate:
             # The next interval repeats the round's learning rates, unless a warmup kept them all at 0.
@@ -405,6 +408,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         if not self._is_finished():
             is_custom = bool(self._has_own_scheduler) and self._schedule.is_custom
             trainer_plan.check_arguments_match(self.plan, self._args, is_custom)
+            if is_custom and "learning_rate" in self.plan.hyperparameters:
+                self._schedule.check_peak_factor()
             trainer = self._args, self._optimizer, self._scheduler
             trainer_plan.apply_hyperparameters(self._select_values(*trainer), *trainer, self._schedule)
 
