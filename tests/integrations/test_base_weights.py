@@ -23,8 +23,12 @@ ARCHITECTURES = {
 }
 
 
-def save_base(directory, class_name, settings):
+@pytest.fixture(autouse=True)
+def seed_weights():
     torch.manual_seed(0)
+
+
+def save_base(directory, class_name, settings):
     model_class = getattr(transformers, class_name)
     settings = {key: dict(value) if isinstance(value, dict) else value for key, value in settings.items()}
     model_class(model_class.config_class(**settings)).save_pretrained(directory / "base")

@@ -104,3 +104,18 @@ def test_checkpoint_of_another_task_gives_neither_its_training_nor_its_optimizer
         resumed.train(resume_from_checkpoint=True)
     assert_equal_tensors(recorder.adapters[0], second.client.get_model(0).tensors)
     assert state_sizes == [0]
+
+
+def test_second_resume_does_not_submit_the_rounding_of_a_16_bit_adapter(create_task, tmp_path):
+    task = create_task({"learning_rate": 1e-7}, steps=4, last_round=2)
+    with task.run_responding_peers():
+        for index, crash_step in enumerate((3, 7)):
+            crashed, _ = create_trainer(
+                task, tmp_path, model=load_bfloat16_model(), save_strategy="steps", save_steps=2
+            )
+            crashed.add_callback(StepActions({crash_step: raise_crash_error}))
+            with pytest.raises(training.CrashError):
+                crashed.train(resume_from_checkpoint=bool(index))
+        create_trainer(task, tmp_path, model=load_bfloat16_model())[0].train(resume_from_checkpoint=True)
+    parent, update = task.client.get_model(1).tensors, task.client.get_update(2, MEMBER).tensors
+    assert 0 < max(np.abs(update[name] - parent[name]).max() for name in parent) < 1e-6

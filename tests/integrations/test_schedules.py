@@ -189,7 +189,10 @@ def test_script_that_starts_after_a_change_of_the_schedule_follows_each_rounds_p
 
 
 class TinyStream(torch.utils.data.IterableDataset):
+    pass_count = 0
+
     def __iter__(self):
+        self.pass_count += 1
         return iter(training.create_tiny_dataset())
 
 
@@ -197,7 +200,6 @@ class TinyStream(torch.utils.data.IterableDataset):
 def test_finite_stream_is_repeated_until_the_last_round(create_task, tmp_path, plan, max_steps, step_count):
     task = create_task(last_round=2, **plan)
     trainer, recorder = create_trainer(task, tmp_path, dataset=TinyStream(), max_steps=max_steps)
-    assert 0 < trainer.args.max_steps <= 100, "the Trainer loops max_steps times in each pass"
     with task.run_responding_peers():
         trainer.train()
     assert (len(task.get_models(MEMBER)), len(recorder.groups)) == (3, step_count)
@@ -217,3 +219,12 @@ def test_round_after_the_deletion_of_steps_has_a_whole_epoch(create_task, tmp_pa
     with task.run_responding_peers():
         trainer.train()
     assert len(recorder.groups) == 3 + 4
+
+
+def test_stream_continues_after_last_round_is_raised(create_task, tmp_path):
+    task, stream = create_task(steps=1, last_round=1), TinyStream()
+    trainer, recorder = create_trainer(task, tmp_path, dataset=stream, max_steps=1)
+    trainer.add_callback(StepActions({0: lambda: task.change_plan({}, last_round=3)}))
+    with task.run_responding_peers():
+        trainer.train()
+    assert (len(recorder.groups), stream.pass_count) == (3, 1)

@@ -14,7 +14,7 @@ from fedvault.adapters.names import normalize_name, normalize_names
 from fedvault.adapters.payload import Array
 from fedvault.adapters.reader import build_payload, prefix_errors
 from fedvault.errors import InvalidInputError
-from fedvault.formats.spec import AdapterSpec
+from fedvault.formats.spec import AdapterSpec, Dtype
 
 
 def unwrap_model(model: Any) -> Any:
@@ -49,11 +49,11 @@ def get_adapter_tensors(model: Any, spec: AdapterSpec) -> dict[str, Any]:
     return tensors
 
 
-def get_16_bit_dtypes(model: Any) -> dict[str, str]:
+def get_16_bit_dtypes(model: Any) -> dict[str, Dtype]:
     """Return the dtype's name for each tensor of a PeftModel's active adapter that has 16 bits."""
     tensors = _export_tensors(model)
     return {
-        name: str(tensors[key].dtype).removeprefix("torch.")
+        name: "float16" if tensors[key].dtype == torch.float16 else "bfloat16"
         for name, key in normalize_names(tensors).items()
         if tensors[key].element_size() == 2
     }

@@ -7,7 +7,7 @@ import msgspec
 import torch
 
 from fedvault.adapters.base_weights import STATISTICS_ADVICE, get_running_statistics
-from fedvault.adapters.payload import Array
+from fedvault.adapters.payload import Array, get_dtype
 from fedvault.adapters.peft_models import (
     check_adapter_active,
     get_16_bit_dtypes,
@@ -15,6 +15,7 @@ from fedvault.adapters.peft_models import (
     load_adapter_tensors,
 )
 from fedvault.errors import InvalidInputError
+from fedvault.formats.spec import Dtype
 from fedvault.integrations import optimizers
 from fedvault.integrations.optimizers import sample_elements
 
@@ -33,7 +34,7 @@ class Progress(msgspec.Struct):
     overflow_step_count: int = 0
     max_learning_rate: float = 0.0
     weight_copy_keys: set[str] = set()
-    load_dtypes: dict[str, str] = {}
+    load_dtypes: dict[str, Dtype] = {}
 
 
 class LocalRound:
@@ -67,13 +68,15 @@ class LocalRound:
         optimizers.restore_training_weights(self._optimizer)
         self._find_weight_copies()
         self._replaced_sample = sample_elements(self._parameters)
-        self._load_tensors(tensors, keep_offsets=not is_new_run)
+        # After a resume the adapter is float32, but the next resume would round it to the script's dtypes.
+        load_dtypes = self.progress.load_dtypes | get_16_bit_dtypes(self.model)
         self.progress = Progress(
             round_number,
             fingerprint,
             weight_copy_keys=self.progress.weight_copy_keys,
-            load_dtypes=get_16_bit_dtypes(self.model),
+            load_dtypes=load_dtypes,
         )
+        self._load_tensors(tensors, keep_offsets=not is_new_run)
 
     def restore_frozen_tensors(self, start_tensors: Mapping[str, Array]) -> None:
         """Continue a checkpoint's round. PEFT may have left the spec's frozen embeddings out of it."""
@@ -157,7 +160,11 @@ class LocalRound:
         return f"the {progress.step_count} steps of round {progress.round_number} trained nothing: {cause}"
 
     def _load_tensors(self, tensors: Mapping[str, Array], *, keep_offsets: bool) -> None:
-        keys = self.progress.weight_copy_keys
+        keys, dtypes = self.progress.weight_copy_keys, self.progress.load_dtypes
+        tensors = {
+            name: values.astype(get_dtype(dtypes[name])).astype(values.dtype) if name in dtypes else values
+            for name, values in tensors.items()
+        }
         with optimizers.move_weight_copies(
             self._optimizer, self._parameters, keys, keep_offsets=keep_offsets
         ):

@@ -68,24 +68,37 @@ def select_values(plan: Plan, current: dict[str, Any], script_values: dict[str, 
     return script_values | values
 
 
-def _has_stream(state: Any) -> bool:
-    """Return whether the Trainer of `state` has a data set without a length. No event names the Trainer."""
-    trainers = (item for item in gc.get_objects() if issubclass(type(item), Trainer))
-    datasets = (item.train_dataset for item in trainers if getattr(item, "state", None) is state)
-    return any(dataset is not None and not has_length(dataset) for dataset in datasets)
+def _find_streaming_trainer(state: Any) -> Any:
+    """Return the Trainer of `state` if its data set has no length. No event names the Trainer."""
+    for item in gc.get_objects():
+        if issubclass(type(item), Trainer) and getattr(item, "state", None) is state:
+            return None if item.train_dataset is None or has_length(item.train_dataset) else item
+    return None
+
+
+def _stop_epoch_at_end_of_stream(trainer: Any) -> None:
+    """The Trainer would ask a stream for batches max_steps times in each pass, also after its end."""
+    get_batch_samples = trainer.get_batch_samples
+
+    def get_samples_or_stop(*arguments: Any, **options: Any) -> Any:
+        samples, item_count = get_batch_samples(*arguments, **options)
+        trainer.control.should_epoch_stop |= not samples
+        return samples, item_count
+
+    trainer.get_batch_samples = get_samples_or_stop
 
 
 def configure_length(args: Any, state: Any, last_round: int | None, steps_per_round: int | None) -> bool:
     """Return whether `last_round` replaces the script's length. A stream's epoch has no known length."""
     if last_round is None:
         return False
-    if not _has_stream(state):
-        args.num_train_epochs = _UNBOUNDED_ROUND_COUNT
-        args.max_steps = args.num_train_epochs * steps_per_round if steps_per_round else -1
-        return True
-    # The Trainer repeats a stream without limit, but loops max_steps times in each pass, also after its end.
-    args.max_steps = max(args.max_steps, last_round * (steps_per_round or 0))
-    return steps_per_round is not None
+    if trainer := _find_streaming_trainer(state):
+        if steps_per_round is None:
+            return False
+        _stop_epoch_at_end_of_stream(trainer)
+    args.num_train_epochs = _UNBOUNDED_ROUND_COUNT
+    args.max_steps = args.num_train_epochs * steps_per_round if steps_per_round else -1
+    return True
 
 
 def check_length(state: Any, round_count: int, steps_per_round: int | None) -> None:

@@ -178,7 +178,9 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
                 # That task may have retracted the training in the optimizer's state.
                 _logger.warning("the checkpoint is of another task, so the optimizer's state is cleared")
                 optimizers.clear_state(optimizer)
-                self._round.progress = Progress(weight_copy_keys=progress.weight_copy_keys)
+                self._round.progress = Progress(
+                    weight_copy_keys=progress.weight_copy_keys, load_dtypes=progress.load_dtypes
+                )
             self._set_parent(parent)
             trainer_plan.warn_of_unused_names(args, self.plan)
             if state.global_step == 0 and (round_count := self._count_planned_rounds()):
@@ -277,7 +279,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         if limit and number > limit and not has_left:
             raise InvalidInputError(
                 f"a proposal has deleted plan.last_round={limit}, so the task continues with round {number}. "
-                "Restart the script, which then has its own length and schedule"
+                "Restart the script with its own length, which must exceed that of any checkpoint"
             )
 
     @property
