@@ -1,4 +1,4 @@
-"""Known issues of disputes, of replays and of the access log."""
+"""Known issues of replays and of the access log."""
 
 import asyncio
 import logging
@@ -6,38 +6,14 @@ import os
 from contextlib import suppress
 from types import SimpleNamespace
 
-from fedvault.errors import RefusedError, UnavailableError
+from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader
-from fedvault.formats.governance import DismissDispute, RollBack
 from fedvault.formats.requests import ReadShard
-from fedvault.ledger.audits import get_rollback_prefix
 from fedvault.network.server import Call, Reply
 from fedvault.runtime.log_writer import NonBlockingHandler
 from fedvault.services.access_log import AccessLog
 from tests.known_issues.support import KnownIssueError, known_issue
-from tests.support.audits import create_audit
-from tests.support.consortium import create_digest, create_genesis
-from tests.support.ledger_scenario import Scenario
-
-
-@known_issue
-def test_duplicate_dismissal_keeps_a_repeated_dispute():
-    scenario = Scenario()
-    for _ in range(3):
-        scenario.run_round()
-    scenario.commit(create_audit(scenario.consortium, 2, "disputed"))
-    dismissal = DismissDispute(scenario.state.disputes[0])
-    *records, last_approval = scenario.create_approved_proposal(dismissal)
-    scenario.commit(*records)
-    scenario.commit_changes(dismissal, RollBack(2, create_digest("model", 2)))
-    assert not scenario.state.disputes
-    detail = get_rollback_prefix(scenario.state.rollbacks[0].ledger_index)
-    scenario.commit(create_audit(scenario.consortium, 2, "disputed", detail=detail))
-    assert scenario.state.disputes
-    with suppress(RefusedError):
-        scenario.commit(last_approval)
-    if not scenario.state.disputes:
-        raise KnownIssueError("one late approval dismisses a dispute that the other approvers never saw")
+from tests.support.consortium import create_genesis
 
 
 @known_issue

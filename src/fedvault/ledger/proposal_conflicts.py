@@ -86,6 +86,8 @@ def _iterate_retraction_conflicts(
 ) -> Iterator[Conflict]:
     """A revocation or erasure may repeat another, but not undo an annulment that it did not know."""
     rollback_tasks = {change.task for change in changes if isinstance(change, formats.RollBack)}
+    # After a rollback, an auditor may repeat a dispute that an earlier dismissal would match.
+    rollback_tasks |= {item.dispute.task for item in changes if isinstance(item, formats.DismissDispute)}
     for rollback in transition.state.all_rollbacks:
         if rollback.task in rollback_tasks and rollback.ledger_index >= draft_index:
             name = (

@@ -9,7 +9,9 @@ from fedvault.formats.blobs import Code
 from fedvault.formats.config import TaskParticipant
 from fedvault.formats.encoding import Tag
 from fedvault.governance.proposals import add_threshold_changes
+from fedvault.ledger.audits import get_rollback_prefix
 from fedvault.ledger.chain import Ledger
+from tests.support.audits import create_audit
 from tests.support.consortium import create_digest, create_member, get_key
 from tests.support.governance import build_task_creation
 from tests.support.ledger_scenario import Scenario
@@ -235,3 +237,16 @@ def test_upgrade_keeps_the_code_of_a_task_that_has_finished(version_2_scenario):
     assert Code(4, 2) not in scenario.config.earlier_codes
     scenario.consortium.commit_upgrades(scenario.ledger)
     assert Code(4, 2) in scenario.config.earlier_codes
+
+
+def test_duplicate_dismissal_keeps_a_repeated_dispute(scenario):
+    for _ in range(3):
+        scenario.run_round()
+    scenario.commit(create_audit(scenario.consortium, 2, "disputed"))
+    dismissal = formats.DismissDispute(scenario.state.disputes[0])
+    duplicate = open_proposal(scenario, dismissal)
+    execute_proposal(scenario, dismissal, formats.RollBack(2, create_digest("model", 2)))
+    detail = get_rollback_prefix(scenario.state.rollbacks[0].ledger_index)
+    scenario.commit(create_audit(scenario.consortium, 2, "disputed", detail=detail))
+    assert_outdated(scenario, duplicate, "lineage")
+    assert scenario.state.disputes
