@@ -5,7 +5,8 @@ import pytest
 pytest.importorskip("peft")
 
 import torch
-from transformers import Trainer, TrainingArguments
+from peft import LoraConfig, PeftModel, get_peft_model
+from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 
 from fedvault import InvalidInputError
 from fedvault.adapters.base_weights import check_base_model
@@ -40,6 +41,20 @@ def test_changed_quantized_base_weight_is_refused(spec):
     layer = getattr(layer, "base_layer", layer)
     layer.weight = torch.nn.Parameter(torch.zeros_like(layer.weight, dtype=torch.int8), requires_grad=False)
     require_refusal(lambda: check_base_model(model, spec))
+
+
+@known_issue
+def test_16_bit_base_with_merged_pissa_training_is_refused(tmp_path):
+    base_directory = SMALL_MODEL.parent / "base_model"
+    base = AutoModelForCausalLM.from_pretrained(base_directory).bfloat16()
+    model = get_peft_model(base, LoraConfig(r=2, init_lora_weights="pissa", target_modules=["q_proj"]))
+    model.save_pretrained(tmp_path, save_embedding_layers=False)
+    spec = load_pinned_model(tmp_path, None, base_directory)[0]
+    check_base_model(model, spec)
+    for parameter in get_adapter_parameters(model):
+        parameter.data += 1e-3
+    reloaded = PeftModel.from_pretrained(model.merge_and_unload(), tmp_path)
+    require_refusal(lambda: check_base_model(reloaded, spec))
 
 
 @known_issue
