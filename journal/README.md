@@ -510,7 +510,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [872](872-a-new-task-ended-running-trainers.md) | A new task ended the running trainers | Holds |
 | [874](874-wrong-training-that-stays-accepted.md) | Wrong training that stays accepted | Holds |
 | [875](875-proposals-across-the-upgrade.md) | Proposals across the upgrade | Holds |
-| [876](876-open-erasures-and-approvals.md) |  | Holds |
+| [876](876-open-erasures-and-approvals.md) | Open erasures and approvals of auditors | Holds |
 | [877](877-second-try-of-the-connector-fixes.md) | Gaps in the fixes of the connectors | Holds |
 | [880](880-second-reading-against-release-0-2.md) | A second reading of the changed tests against release 0.2 | Holds |
 | [885](885-what-the-fixes-leave-open.md) | What the fixes leave open | Holds |
