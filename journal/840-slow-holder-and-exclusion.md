@@ -10,6 +10,6 @@ a request that waits behind others counts their bytes. Only the bytes of the bod
 
 Repairs, relays and reads from other aggregators keep the fixed timeout. They have other sources or other work, which a liar would delay.
 
-**Tests.** `tests/unit/network/test_slow_bodies.py`. The tester's round now ends with every input after 122 s, and its trainer gets the model after 129 s, where the link needs 96.
+**Tests.** `tests/unit/network/test_slow_bodies.py`. The reported round now ends with every input after 122 s, and its trainer gets the model after 129 s, where the link needs 96.
 
 **Cost.** If 4 holders fail, a lying fifth can send 5 kB/s instead of about 100, and delay the round 20 times as long. A holder that stops in a body times out one period later.

@@ -6,6 +6,6 @@
 
 **Fix.** The limit grows only to what the link delivers in 4 s, and a read that advances outlasts its timeout ([840](840-slow-holder-and-exclusion.md)).
 
-**Tests.** `test_limit_stays_small_on_a_slow_link_with_a_short_queue`. The tester's round now ends with every input after 179 s and about 440 MB, where the link needs 168 s.
+**Tests.** `test_limit_stays_small_on_a_slow_link_with_a_short_queue`. The reported round now ends with every input after 179 s and about 440 MB, where the link needs 168 s.
 
 **Cost.** The limit stays at its first 16 MB until a process receives 4 MB/s. That was not timed; the link simulations keep their bounds.

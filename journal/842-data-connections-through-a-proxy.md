@@ -7,6 +7,6 @@ and later reads failed until those closed, after 30 minutes.
 
 **Fix.** A session through a proxy has none. Closing them after a refusal would not free those of the host's other processes.
 
-**Tests.** `test_large_transfer_takes_no_further_tunnel`. All six of the tester's reads now succeed, with one tunnel for each server.
+**Tests.** `test_large_transfer_takes_no_further_tunnel`. All six of the reported reads now succeed, with one tunnel for each server.
 
 **Cost.** Through a proxy, a transfer is as slow as one TCP connection on its path, as in 0.2.

@@ -390,10 +390,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [344 Commands of the operators' pages](344-commands-of-the-operator-pages.md) | The commands ran as written, except those for systemd and containers. | Holds |
 | [422 Commands of the docs](422-commands-of-the-docs.md) | The pages ran before release 0.2. A weaker erasure code now needs `--accept-risks`, and four commands were incomplete. | Holds |
 | [591 Review of the round's new rules](591-review-of-the-round.md) | One unsigned record raised an exception in the ledger's rules. Five suspicions were refuted. | Holds |
-| [592 Second reading of the changed tests](592-second-reading-of-the-changed-tests.md) | Six changes of tests were weaker, and were corrected. Two faults of 0.2 remain as assumptions of the promises. | Holds |
+| [592 Second reading of the changed tests](592-second-reading-of-the-changed-tests.md) | Six changes of tests were weaker, and were corrected. Two faults of 0.2 remain as assumptions of the promises. | Revised by [880](880-second-reading-against-release-0-2.md) (more tests were weaker) |
 | [593 Long runs and the cost of the fixes](593-long-runs-and-the-cost-of-the-fixes.md) | Seed 31514 failed on slow rounds, and passed after their fixes. The validators used half as much CPU time again. | Revised by [640](640-asking-only-a-quorum.md) (the causes) |
 | [690 Review of the transfers](690-review-of-the-transfers.md) | Eight faults cost time or memory, and were fixed. None lost data or gave a wrong answer. | Holds |
-| [691 The whole suite, and a second reading](691-whole-suite-and-second-reading.md) | A stalled piece could wait 7.5 s for a copy, and a benchmark synced the volumes of another test. Four tests accept more, each by a decision. | Holds |
+| [691 The whole suite, and a second reading](691-whole-suite-and-second-reading.md) | A stalled piece could wait 7.5 s for a copy, and a benchmark synced the volumes of another test. Four tests accept more, each by a decision. | Revised by [880](880-second-reading-against-release-0-2.md) (more tests were weaker) |
 | [692 Independent check of the transfers](692-independent-check-of-the-transfers.md) | The history runs that reached a verdict passed. A simulator seed showed that certified reads exceeded their memory limit, which is fixed. | Holds |
 
 ## Bugs
