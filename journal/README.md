@@ -514,3 +514,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [877](877-second-try-of-the-connector-fixes.md) | Gaps in the fixes of the connectors | Holds |
 | [880](880-second-reading-against-release-0-2.md) | A second reading of the changed tests against release 0.2 | Holds |
 | [885](885-what-the-fixes-leave-open.md) | What the fixes leave open | Holds |
+| [890](890-checks-after-the-first-fixes.md) | Checks after the fixes of entries 695 to 885 | Holds |
