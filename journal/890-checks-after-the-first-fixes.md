@@ -14,3 +14,14 @@ No history run had 40 members or 60 MB updates. Seeds 41002 and 43003 need about
 
 `test_watch_covers_every_task_and_resumes_without_a_gap` failed in two full runs. Another test of its module left a round that stays `incomplete` on their shared
 cluster, so `audit watch --once` exited with 4. That test now has its own cluster. The status says that a retry may succeed, which is not true of such a round.
+
+## Two failures whose causes are not confirmed
+
+Two concurrent CI runs of b53b3bb each failed one test.
+
+| Test | Failure | Suspected cause, and change |
+| --- | --- | --- |
+| `test_outage_neither_binds_the_member_nor_uses_up_its_quota[validator-2]` | With 2 of 4 validators killed, a submission stayed at "waiting for a validator" for 180 s | The survivors lacked the last block. The test now waits for equal heights before the kill. If one survivor had that block, the other should have fetched it, and the product is wrong |
+| `test_data_connections_end_with_their_session[server]` | The event loop reported an error, which the assertion did not print. A stress run of that test did not repeat it | The test's relay accepted a connection after the server had closed. It now closes that connection, and the assertion prints the errors |
+
+Neither failure was reproduced, and neither change has had a second reader.

@@ -43,7 +43,7 @@ def run_async(test):
             asyncio.get_running_loop().set_exception_handler(lambda _, context: loop_errors.append(context))
             async with asyncio.timeout(120):
                 await test(*arguments, **keywords)
-            assert not loop_errors
+            assert not loop_errors, loop_errors
 
         run_event_loop(run_checked())
 
@@ -149,7 +149,12 @@ class Relay:
         await asyncio.gather(*self.tasks, return_exceptions=True)
 
     async def accept_connection(self, reader, writer):
-        server_reader, server_writer = await open_stream(self.address)
+        try:
+            server_reader, server_writer = await open_stream(self.address)
+        except ConnectionError:
+            # A client's last connection can be accepted after the test has closed the server.
+            writer.close()
+            return
         self.tasks.append(asyncio.create_task(self.forward(reader, server_writer, "request")))
         self.tasks.append(asyncio.create_task(self.forward(server_reader, writer, "reply")))
 
