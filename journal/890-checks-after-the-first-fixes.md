@@ -22,6 +22,6 @@ Two concurrent CI runs of b53b3bb each failed one test.
 | Test | Failure | Suspected cause, and change |
 | --- | --- | --- |
 | `test_outage_neither_binds_the_member_nor_uses_up_its_quota[validator-2]` | With 2 of 4 validators killed, a submission stayed at "waiting for a validator" for 180 s | The survivors lacked the last block. The test now waits for equal heights before the kill. If one survivor had that block, the other should have fetched it, and the product is wrong |
-| `test_data_connections_end_with_their_session[server]` | The event loop reported an error, which the assertion did not print. A stress run of that test did not repeat it | The test's relay accepted a connection after the server had closed. It now closes that connection, and the assertion prints the errors |
+| `test_data_connections_end_with_their_session[server]` | The event loop reported an error, which the assertion did not print. A stress run of that test did not repeat it | Unknown, and possibly the product's. The assertion now prints the errors |
 
-Neither failure was reproduced, and neither change has had a second reader.
+Neither failure was reproduced, and the changed wait has not had a second reader.

@@ -149,12 +149,7 @@ class Relay:
         await asyncio.gather(*self.tasks, return_exceptions=True)
 
     async def accept_connection(self, reader, writer):
-        try:
-            server_reader, server_writer = await open_stream(self.address)
-        except ConnectionError:
-            # A client's last connection can be accepted after the test has closed the server.
-            writer.close()
-            return
+        server_reader, server_writer = await open_stream(self.address)
         self.tasks.append(asyncio.create_task(self.forward(reader, server_writer, "request")))
         self.tasks.append(asyncio.create_task(self.forward(server_reader, writer, "reply")))
 
