@@ -515,3 +515,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [880](880-second-reading-against-release-0-2.md) | A second reading of the changed tests against release 0.2 | Holds |
 | [885](885-what-the-fixes-leave-open.md) | What the fixes leave open | Holds |
 | [890](890-checks-after-the-first-fixes.md) | Checks after the fixes of entries 695 to 885 | Holds |
+| [891](891-a-reader-after-a-socket-error.md) | A reader after a socket error | Holds |

@@ -237,6 +237,8 @@ class Connection(ABC):
 
     def _resume_reading(self, _: asyncio.Future[None]) -> None:
         if not self.is_closed:
+            # After a socket error, uvloop keeps a closed handle that refuses a reader, until this removes it.
+            self.loop.remove_reader(self._descriptor)
             self.loop.add_reader(self._descriptor, self._read)
             self._read()
 

@@ -1,0 +1,13 @@
+# 891. A reader after a socket error
+
+**Found by** CI, where `test_data_connections_end_with_their_session[server]` failed once with an error of the event loop.
+
+**How it showed.** 24 processes on 4 cores repeated the test for 40 s, and 21 failed: `add_reader` raised "the handler is closed" when a connection's turn came. That
+connection then never read again.
+
+**Cause.** uvloop still had a closed poll handle for the descriptor, which it reused. I infer that it closes the handle after a socket error, here the peer's reset.
+My first guess, a late connection to the test's relay, was wrong.
+
+**Fix.** The connection calls `remove_reader` first, which deletes such a handle. Its next read then sees the error.
+
+**Test:** the same one, which shows the bug only under such load. It passed 1,326 times of 1,326 there.
