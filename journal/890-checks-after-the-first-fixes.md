@@ -15,10 +15,4 @@ No history run had 40 members or 60 MB updates. Seeds 41002 and 43003 need about
 `test_watch_covers_every_task_and_resumes_without_a_gap` failed in two full runs. Another test of its module left a round that stays `incomplete` on their shared
 cluster, so `audit watch --once` exited with 4. That test now has its own cluster. The status says that a retry may succeed, which is not true of such a round.
 
-## A failure whose cause is not confirmed
-
-Two concurrent CI runs of b53b3bb each failed one test. [891](891-a-reader-after-a-socket-error.md) has one.
-
-In `test_outage_neither_binds_the_member_nor_uses_up_its_quota[validator-2]`, with 2 of 4 validators killed, a submission stayed at "waiting for a validator" for 180 s.
-I suspect that the survivors lacked the last block, so the test now waits for equal heights before the kill. If one survivor had that block, the other should have fetched
-it, and the product is wrong. The failure was not reproduced, and the change has not had a second reader.
+Two concurrent CI runs of b53b3bb each failed one test: [891](891-a-reader-after-a-socket-error.md) and [892](892-a-timeout-of-0-that-was-not-deferred.md).

@@ -48,10 +48,6 @@ def test_outage_neither_binds_the_member_nor_uses_up_its_quota(cluster, role, st
     """Each attempt is a new process with a new adapter, like a training job that restarts."""
     updates = [cluster.create_update(MEMBER, seed) for seed in range(MAX_UNCERTIFIED_SHARDS_PER_MEMBER + 2)]
     stopped = cluster.list_names(role)[-stopped_count:]
-    # If the remaining validators lack the last block, no attempt gets as far as its upload.
-    wait_until(
-        lambda: len({cluster.get_status(name).height for name in cluster.list_names("validator")}) == 1
-    )
     cluster.kill(*stopped)
     for update in updates[:-1]:
         with (

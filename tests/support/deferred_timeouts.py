@@ -40,7 +40,9 @@ def defer_timeouts(has_event):
 
     def run_operation(operation, timeout, listener):
         assert listener is None, "defer_timeouts does not support a Client with on_progress"
-        return run_with_timeout(operation, timeout and _DeferredSeconds(timeout), stages.append)
+        # A call's earlier step can leave a timeout of 0.
+        deferred = None if timeout is None else _DeferredSeconds(timeout)
+        return run_with_timeout(operation, deferred, stages.append)
 
     with (
         mock.patch.object(asyncio, "timeout", select_timer),
