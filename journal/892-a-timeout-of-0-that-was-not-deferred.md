@@ -10,4 +10,8 @@ nothing, so it is undone.
 
 **Fix.** The helper defers every timeout but `None`. No limit, workload or assertion of a test changed.
 
+**A second reader** agreed, and found that the error named the remaining timeout instead of the caller's, which could fail another test now and then. The client now
+passes the elapsed time separately (`test_error_names_the_callers_whole_timeout`). It also found two weakened checks, both restored: `PacedRound` sorts only the standbys'
+reads ([880](880-second-reading-against-release-0-2.md)), and the test of finite streams bounds the requests for batches.
+
 **Test:** `test_timeout_that_an_earlier_step_has_used_up_is_deferred`. In 36 concurrent processes, the failing test's steps failed on 93 of 673 clusters before, and on 0 of 471 after.

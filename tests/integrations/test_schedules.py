@@ -1,5 +1,7 @@
 """The learning rate schedule and the length of a Trainer follow the plan and the model's ancestry."""
 
+import itertools
+
 import pytest
 
 pytest.importorskip("peft")
@@ -200,6 +202,14 @@ class TinyStream(torch.utils.data.IterableDataset):
 def test_finite_stream_is_repeated_until_the_last_round(create_task, tmp_path, plan, max_steps, step_count):
     task = create_task(last_round=2, **plan)
     trainer, recorder = create_trainer(task, tmp_path, dataset=TinyStream(), max_steps=max_steps)
+    # A pass that went on after the stream's end would request batches max_steps times.
+    get_batch_samples, request_counts = trainer.get_batch_samples, itertools.count()
+
+    def count_request(*arguments):
+        assert next(request_counts) <= 200
+        return get_batch_samples(*arguments)
+
+    trainer.get_batch_samples = count_request
     with task.run_responding_peers():
         trainer.train()
     assert (len(task.get_models(MEMBER)), len(recorder.groups)) == (3, step_count)

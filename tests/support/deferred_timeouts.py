@@ -38,9 +38,9 @@ def defer_timeouts(has_event):
     def select_timer(seconds):
         return (create_deferred_timer if isinstance(seconds, _DeferredSeconds) else create_timer)(seconds)
 
-    def run_operation(operation, timeout, listener):
+    def run_operation(operation, timeout, listener, elapsed_seconds=0.0):
+        """The whole `timeout` follows the event, so `elapsed_seconds` do not count."""
         assert listener is None, "defer_timeouts does not support a Client with on_progress"
-        # A call's earlier step can leave a timeout of 0.
         deferred = None if timeout is None else _DeferredSeconds(timeout)
         return run_with_timeout(operation, deferred, stages.append)
 

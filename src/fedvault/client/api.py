@@ -168,8 +168,17 @@ class Client:
                 finally:
                     self._stop_loop()
 
-    def run(self, operation: Coroutine[Any, Any, T], timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> T:
-        """Run a coroutine that uses `session` on the client's event loop."""
+    def run(
+        self,
+        operation: Coroutine[Any, Any, T],
+        timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
+        *,
+        elapsed_seconds: float = 0.0,
+    ) -> T:
+        """Run a coroutine that uses `session` on the client's event loop.
+
+        `elapsed_seconds` is the part of `timeout` that the call's earlier steps have used.
+        """
 
         async def run_in_task() -> T:
             with closing(operation):
@@ -181,7 +190,7 @@ class Client:
             with self._queue_lock:
                 if self._is_closed:
                     raise InvalidInputError("the client is closed")
-                future = self._queue_operation(run_in_task(), timeout)
+                future = self._queue_operation(run_in_task(), timeout, elapsed_seconds)
         except InvalidInputError:
             operation.close()
             raise
@@ -198,9 +207,11 @@ class Client:
         finally:
             future.cancel()
 
-    def _queue_operation(self, operation: Coroutine[Any, Any, T], timeout: float | None) -> Future[T]:
+    def _queue_operation(
+        self, operation: Coroutine[Any, Any, T], timeout: float | None, elapsed_seconds: float = 0.0
+    ) -> Future[T]:
         return asyncio.run_coroutine_threadsafe(
-            run_with_stage_log(operation, timeout, self._on_progress), self._loop
+            run_with_stage_log(operation, timeout, self._on_progress, elapsed_seconds), self._loop
         )
 
     async def call_async(self, method: Callable[P, T], /, *arguments: P.args, **options: P.kwargs) -> T:
@@ -244,8 +255,7 @@ class Client:
         session.needs_buffers = False
         start_time = time.monotonic()
         self.run(session.connect_holders(round_number), timeout)
-        if timeout is not None:
-            timeout = max(timeout - round(time.monotonic() - start_time, 1), 0)
+        elapsed_seconds = time.monotonic() - start_time
         spec = session.definition.spec
         buffer, parents = session.buffers.allocate(session.definition.update_length), list[bytes]()
         try:
@@ -263,7 +273,7 @@ class Client:
         update, log = NewUpdate(genesis, payload, origin), TrainingLog(self.home, self.task)
         submit = submit_unchecked_update if skip_checks else submission.submit_update
         with log.record_attempt(update.fingerprint, round_number, parents):
-            certificate = self.run(submit(session, update), timeout)
+            certificate = self.run(submit(session, update), timeout, elapsed_seconds=elapsed_seconds)
         log.record_saved_round(certificate.round_number)
         return certificate
 

@@ -18,7 +18,10 @@ result_logger = logger.getChild("results")
 
 
 async def run_with_stage_log(
-    operation: Awaitable[T], timeout: float | None, listener: Callable[[str], None] | None
+    operation: Awaitable[T],
+    timeout: float | None,
+    listener: Callable[[str], None] | None,
+    elapsed_seconds: float = 0.0,
 ) -> T:
     """Like run_with_timeout. Each interval logs a new stage as INFO; a lasting one repeats as WARNING."""
     stage = ""
@@ -41,4 +44,4 @@ async def run_with_stage_log(
                 logger.warning("for %d s: %s", interval_count * LOG_INTERVAL_SECONDS, stage)
 
     async with start_tasks(log_stages()):
-        return await run_with_timeout(operation, timeout, store_stage)
+        return await run_with_timeout(operation, timeout, store_stage, elapsed_seconds)

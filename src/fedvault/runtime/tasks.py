@@ -47,13 +47,19 @@ def _check_not_system_timeout(error: TimeoutError) -> None:
 
 
 async def run_with_timeout(
-    operation: Awaitable[T], timeout: float | None, listener: Callable[[str], None] | None = None
+    operation: Awaitable[T],
+    timeout: float | None,
+    listener: Callable[[str], None] | None = None,
+    elapsed_seconds: float = 0.0,
 ) -> T:
-    """Raise UnavailableError after `timeout` seconds. `listener` is called with each stage."""
+    """Raise UnavailableError after `timeout` seconds, of which earlier steps have used `elapsed_seconds`.
+
+    `listener` is called with each stage.
+    """
     stage = _Stage("starting", "timeout", listener)
     token = _stage.set(stage)
     try:
-        async with asyncio.timeout(timeout):
+        async with asyncio.timeout(timeout - elapsed_seconds if timeout and elapsed_seconds else timeout):
             return await operation
     except TimeoutError as error:
         _check_not_system_timeout(error)

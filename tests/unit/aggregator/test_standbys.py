@@ -15,6 +15,10 @@ SEGMENTS_OF_60_MB = 460
 MEMBER_COUNT = 20
 
 
+def is_standby_read(job):
+    return isinstance(job, jobs.ReadInput) and job.priority > 1
+
+
 class PacedRound(Round):
     """A burst in which a machine's link carries `rates[machine]` reads a second, in order of priority.
 
@@ -34,7 +38,10 @@ class PacedRound(Round):
 
         def poll(now, original=coordinator.poll):
             effects = original(now)
-            return effects._replace(jobs=sorted(effects.jobs, key=lambda job: getattr(job, "priority", 0)))
+            # Only the standbys' reads change places, so their order after the active ones is the product's.
+            standby_reads = iter(sorted(filter(is_standby_read, effects.jobs), key=lambda job: job.priority))
+            ordered = [next(standby_reads) if is_standby_read(job) else job for job in effects.jobs]
+            return effects._replace(jobs=ordered)
 
         coordinator.poll = poll
         return coordinator
