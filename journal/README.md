@@ -517,3 +517,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [890](890-checks-after-the-first-fixes.md) | Checks after the fixes of entries 695 to 885 | Holds |
 | [891](891-a-reader-after-a-socket-error.md) | A reader after a socket error | Holds |
 | [892](892-a-timeout-of-0-that-was-not-deferred.md) | A timeout of 0 that was not deferred | Holds |
+| [1020](1020-contradictions-between-the-documents.md) | 28 contradictions between the documents | Holds |
