@@ -10,4 +10,7 @@ My first guess, a late connection to the test's relay, was wrong.
 
 **Fix.** The connection calls `remove_reader` first, which deletes such a handle. Its next read then sees the error.
 
-**Test:** the same one, which shows the bug only under such load. It passed 1,326 times of 1,326 there.
+**Tests:** `test_waiting_sender_that_is_reset_before_its_turn_closes` shows it deterministically. The first test passed 1,326 times of 1,326 under that load.
+
+uvloop's source confirms the cause: `UVPoll._fatal_error` runs the reader once, and closes the handle, which the loop keeps if it had a writer. A connection whose last read there gets data instead of the error
+also reads no more, until its next ping or write fails.

@@ -94,7 +94,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [204 Loopback and the interpreter lock](204-loopback-and-the-interpreter-lock.md) | One aggregator process doubles a burst on loopback, and both goals against MinIO are missed. Its threads cost more than they gain. | Revised by [220](220-worker-processes.md) |
 | [220 Worker processes](220-worker-processes.md) | Up to four workers each own some slices. A loopback burst takes a third less time, and the event loop is now the limit. | Revised by [610](610-workers-own-their-connections.md) |
 | [610 Workers own their connections](610-workers-own-their-connections.md) | Each worker reads a range of the slices, and adjacent partitions share requests. The loop is no longer the limit, but a byte's CPU time fell by only an eighth. | Holds |
-| [611 Rounds larger than memory](611-rounds-larger-than-memory.md) | Summed slices are spilled first, and never dropped. Both servers' caches grow with the host's memory. | Holds |
+| [611 Rounds larger than memory](611-rounds-larger-than-memory.md) | Summed slices are spilled first, and never dropped. Both servers' caches grow with the host's memory. | Revised by [1021](1021-memory-limits-of-release-0-2.md) (the limits) |
 | [671 The cost of an upload](671-the-cost-of-an-upload.md) | A client opens its holders' data connections early. Encoding on threads gains nothing. | Holds |
 | [192 Faults of the partitioned round](192-faults-of-the-partitioned-round.md) | A standby's complete tally only postpones its work. Seven smaller faults were fixed. | Revised by [199](199-review-of-the-partitioned-round.md) (start of the timeout) and [212](212-independent-check-with-large-updates.md) (stalled reads) |
 | [540 Timeout for exclusions](540-timeout-for-exclusions.md) | The timeout never shortens within a round, and a signature needs a failed attempt that began after it. | Holds |
@@ -518,3 +518,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [891](891-a-reader-after-a-socket-error.md) | A reader after a socket error | Holds |
 | [892](892-a-timeout-of-0-that-was-not-deferred.md) | A timeout of 0 that was not deferred | Holds |
 | [1020](1020-contradictions-between-the-documents.md) | 28 contradictions between the documents | Holds |
+| [1021](1021-memory-limits-of-release-0-2.md) | The memory limits of release 0.2 | Holds |

@@ -87,9 +87,9 @@ def test_local_cluster_counts_the_slices_beyond_the_limit_as_disk(monkeypatch, a
 
 
 def test_aggregators_on_one_host_divide_a_quarter_of_its_memory(monkeypatch):
-    monkeypatch.setattr(slice_store, "read_memory_limit", lambda: 80 * 10**9)
+    monkeypatch.setattr(slice_store, "read_memory_limit", lambda: 24 * 10**9)
     limits = [slice_store.compute_slice_memory_limit(count) for count in (1, 5)]
-    assert limits == [16 * 10**9, 4 * 10**9]
+    assert limits == [2500 * 10**6, 1200 * 10**6]
 
 
 def test_rounds_of_all_tasks_share_the_memory_limit(tmp_path):

@@ -2,12 +2,15 @@
 
 import asyncio
 import random
+import socket
+import struct
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import replace
 
 import pytest
 
 from fedvault.errors import UnavailableError
+from fedvault.network import sockets
 from fedvault.network.body_sender import MAX_COPY_CREDIT_BYTES, compute_connection_count
 from fedvault.network.limits import BODY_WINDOW_BYTES, DEFAULT_LIMITS, MAX_DATA_CONNECTIONS
 from fedvault.runtime.tasks import start_tasks
@@ -35,11 +38,12 @@ class Paths(Relay):
 
     def __init__(self, address):
         super().__init__(address)
-        self.stalled, self.byte_counts = set(), []
+        self.stalled, self.byte_counts, self.client_writers = set(), [], []
 
     async def accept_connection(self, reader, writer):
         index = len(self.byte_counts)
         self.byte_counts.append(0)
+        self.client_writers.append(writer)
         server_reader, server_writer = await open_stream(self.address)
         self.tasks.append(asyncio.create_task(self.forward(reader, server_writer, index)))
         self.tasks.append(asyncio.create_task(self.forward(server_reader, writer, index)))
@@ -228,6 +232,30 @@ async def test_data_connections_end_with_their_session(side):
         await expect_error(call, "unavailable")
         await wait_until(lambda: server.connection_count == 0)
         assert (service.held_count, control.opener.connections, server.sessions) == (0, [], {})
+
+
+@run_async
+async def test_waiting_sender_that_is_reset_before_its_turn_closes(monkeypatch):
+    """uvloop closes the handle of a reset socket, and keeps it if a writer was registered."""
+    async with start_session(Service()) as (pool, relay, _, control):
+        connections, waiting_sockets = list(control.data_connections.values()), set()
+
+        def report_full_socket(stream):
+            waiting_sockets.add(stream)
+            return 0, 2**30
+
+        def require_turn(party, is_exempt=False):
+            return control.turns.read_clock() if is_exempt else None
+
+        monkeypatch.setattr(sockets, "read_send_state", report_full_socket)
+        monkeypatch.setattr(control.turns, "start_step", require_turn)
+        async with start_tasks(check_round_trip(pool, relay.endpoint)):
+            await wait_until(lambda: waiting_sockets)
+            for writer in relay.client_writers[1:]:
+                linger = struct.pack("ii", 1, 0)
+                writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+                writer.transport.abort()
+            await wait_until(lambda: all(connection.is_closed for connection in connections))
 
 
 @run_async

@@ -11,12 +11,7 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.requests import ReadShard
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.read_limits import MAX_READS_PER_PERIOD, PERIOD_SECONDS, ReadLimiter
-from fedvault.services.storage.cache import (
-    ENTRY_OVERHEAD_BYTES,
-    MIN_CACHE_BYTES,
-    LruCache,
-    compute_cache_bytes,
-)
+from fedvault.services.storage.cache import ENTRY_OVERHEAD_BYTES, MAX_CACHE_BYTES, LruCache
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.reads import MAX_PACED_READS_PER_ORGANIZATION
 from fedvault.services.storage.shard_files import HEADER_BYTES, DamagedShardError
@@ -128,19 +123,10 @@ def test_repeated_read_stays_in_memory_until_the_round_fills_the_cache(tmp_path)
     stored.read()
     stored.path.unlink()
     stored.read()
-    stored.node.cache.put(dataclasses.replace(stored.shard, index=1, data=mmap.mmap(-1, MIN_CACHE_BYTES)))
-    assert stored.node.cache.byte_count == MIN_CACHE_BYTES
+    stored.node.cache.put(dataclasses.replace(stored.shard, index=1, data=mmap.mmap(-1, MAX_CACHE_BYTES)))
+    assert stored.node.cache.byte_count == MAX_CACHE_BYTES
     with pytest.raises(DamagedShardError):
         stored.read()
-
-
-@pytest.mark.parametrize(
-    ("memory_gib", "process_count", "expected_mib"),
-    [(2, 1, 128), (16, 1, 512), (256, 4, 1024), (128, 160, 128)],
-)
-def test_cache_grows_with_the_memory_of_its_host(monkeypatch, memory_gib, process_count, expected_mib):
-    monkeypatch.setattr("fedvault.services.storage.cache.read_memory_limit", lambda: memory_gib * 2**30)
-    assert compute_cache_bytes(process_count) == expected_mib * 2**20
 
 
 def test_cache_evicts_the_least_recently_used_value():

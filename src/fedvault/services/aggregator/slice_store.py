@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from fedvault.runtime.host_resources import read_memory_limit
 from fedvault.shards.cipher import NONCE_BYTES
 
-MAX_MEMORY_BYTES = 16 * 10**9
+MAX_MEMORY_BYTES = 2500 * 10**6
 MAX_MEMORY_FRACTION = 0.25
 
 

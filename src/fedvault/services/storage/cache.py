@@ -6,14 +6,10 @@ from typing import Generic, TypeVar
 
 from fedvault.formats.blobs import Blob
 from fedvault.formats.state import State
-from fedvault.runtime.host_resources import read_memory_limit
 from fedvault.services.storage.shard_files import ShardImage, ShardKey
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable
 
-# Only current rounds fill the cache. At 1,000 trainers a node has 530 MB of a round, and the aggregators are
-# still reading the first shards when the last ones arrive.
-MIN_CACHE_BYTES, MAX_CACHE_BYTES = 128 * 2**20, 2**30
-MEMORY_FRACTION, MIN_NODES_PER_HOST = 1 / 8, 4
+MAX_CACHE_BYTES = 128 * 2**20
 MAX_CACHE_SHARDS = 256
 # The bytes for repeated reads are part of the cache's.
 MAX_REPEATED_READ_BYTES = 64 * 2**20
@@ -23,12 +19,6 @@ ENTRY_OVERHEAD_BYTES = 2**12
 
 K = TypeVar("K")
 V = TypeVar("V")
-
-
-def compute_cache_bytes(process_count: int) -> int:
-    """Return the cache's size for each of the `process_count` storage nodes that started together."""
-    byte_count = int(MEMORY_FRACTION * read_memory_limit() / max(process_count, MIN_NODES_PER_HOST))
-    return min(max(byte_count, MIN_CACHE_BYTES), MAX_CACHE_BYTES)
 
 
 def is_in_use(blob: Blob, state: State) -> bool:
@@ -68,7 +58,6 @@ class ShardCache:
     """The round's durable shards, of which the oldest is evicted first. Repeated reads use the rest."""
 
     def __init__(self) -> None:
-        self.max_bytes = MIN_CACHE_BYTES
         self._shards: dict[tuple[Blob, int], VerifiedShard] = {}
         # Updates' shards that are being received or written; None if the upload fails. Readers verify them.
         self.arriving: dict[tuple[Blob, int], asyncio.Future[ShardImage | None]] = {}
@@ -90,9 +79,9 @@ class ShardCache:
 
     def put(self, shard: VerifiedShard) -> None:
         self._shards[shard.table.blob, shard.index] = shard
-        while len(self._shards) > MAX_CACHE_SHARDS or self._shard_bytes > self.max_bytes:
+        while len(self._shards) > MAX_CACHE_SHARDS or self._shard_bytes > MAX_CACHE_BYTES:
             del self._shards[next(iter(self._shards))]
-        self.repeated_reads.trim(self.max_bytes - self._shard_bytes)
+        self.repeated_reads.trim(MAX_CACHE_BYTES - self._shard_bytes)
 
     def record_disk_read(self, shard: VerifiedShard) -> None:
         """Only a second read is kept, so a replay of the history neither copies nor evicts anything."""
@@ -100,7 +89,7 @@ class ShardCache:
         if self._recent_reads.get(key):
             # The pooled buffer is larger than the chunks.
             self.repeated_reads.put(key, replace(shard, data=memoryview(bytes(shard.data))), size)
-            self.repeated_reads.trim(self.max_bytes - self._shard_bytes)
+            self.repeated_reads.trim(MAX_CACHE_BYTES - self._shard_bytes)
         self._recent_reads.put(key, True, size)
 
     def evict_unused(self, state: State) -> None:

@@ -22,7 +22,6 @@ from fedvault.services.lifecycle import (
 from fedvault.services.owner_marker import ForeignDirectoryError
 from fedvault.services.storage.adoption import adopt_directory, check_mounted
 from fedvault.services.storage.assignments import MEMORY_PATH, AssignmentDatabase
-from fedvault.services.storage.cache import compute_cache_bytes
 from fedvault.services.storage.database_file import discard_database, is_corruption
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.replica import ForeignDatabaseError, LedgerReplica
@@ -155,7 +154,6 @@ async def _run_once(options: ServiceOptions, database: AssignmentDatabase) -> No
                 options.load_keys,
                 options.bootstrap_path,
             )
-            node.cache.max_bytes = compute_cache_bytes(options.process_count)
             apply_trusted_epoch(home, node.ledger.verifier)
             await _serve(options, identity, node)
     except BaseExceptionGroup as errors:
