@@ -3,12 +3,9 @@
 import numpy as np
 
 from fedvault.aggregation.rules import compute_clip_factors
-from fedvault.coordination import jobs
-from fedvault.coordination.inputs import OUTAGE_SECONDS, UNREADABLE_SECONDS
+from fedvault.coordination.inputs import UNREADABLE_SECONDS
 from tests.known_issues.support import KnownIssueError, known_issue
-from tests.support.coordinated_round import Round, find_signature_time
-
-LOST_MEMBER = "member-00"
+from tests.support.coordinated_round import find_signature_time
 
 
 def compute_model_step(deltas):
@@ -23,29 +20,6 @@ def test_negated_update_cancels_no_correct_one():
     if (step := compute_model_step([1.0, 1.0, 1.0, -100.0])) == 0.25:
         raise KnownIssueError("one update scaled by -100 cancels two of three correct ones")
     assert step >= 0.75
-
-
-def restart_aggregators_after_decision(is_input_lost):
-    """Return the round, after its aggregators have had twice the longest timeout for an exclusion."""
-    current = Round()
-    current.is_stalled = lambda machine, job: isinstance(job, jobs.ComputePartition)
-    current.close()
-    assert current.run(5) is None and current.decision
-    current.coordinators = {machine: current.create_coordinator(machine) for machine in current.committee}
-    current.is_stalled = lambda machine, job: False
-    current.is_unreadable = lambda machine, member: is_input_lost and member == LOST_MEMBER
-    current.run(2 * OUTAGE_SECONDS, step_seconds=1)
-    return current
-
-
-@known_issue
-def test_round_ends_if_a_decided_input_is_lost_while_the_aggregators_restart():
-    assert restart_aggregators_after_decision(is_input_lost=False).tables
-    current = restart_aggregators_after_decision(is_input_lost=True)
-    if not current.tables and current.ledger.head.state.round.number == 1:
-        current.is_unreadable = lambda machine, member: False
-        assert current.run(OUTAGE_SECONDS), "the round waits for something other than the input"
-        raise KnownIssueError("the round waits until the input's holders return")
 
 
 @known_issue

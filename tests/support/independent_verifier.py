@@ -321,7 +321,10 @@ class RecordReader:
                 verify_quorum(votes, self.epoch_keys[epoch], message)
                 self.rounds[number].overdue_count = count
             case ["exclusion", _, member, signatures]:
-                self.verify_signers(number, signatures, "exclusion", [round_id, member], self.slice_count)
+                claim = [round_id, member]
+                if decision := self.rounds[number].decision:
+                    claim.append(compute_digest("2/decision", decision))
+                self.verify_signers(number, signatures, "exclusion", claim, self.slice_count)
                 self.rounds[number].unreadable_members.add(member)
             case ["decision", decision, signatures]:
                 self.verify_signers(number, signatures, "2/decision", decision)

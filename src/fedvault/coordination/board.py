@@ -20,6 +20,7 @@ from fedvault.formats.round_records import (
 )
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import AttestedManifest, Manifest, MemberSignature, MemberSignatures
+from fedvault.ledger.rounds import create_exclusion_claim
 
 
 class ReportBoard:
@@ -116,10 +117,10 @@ class ReportBoard:
         tally = self.get_tally(partition)
         named = {member for report in tally.reports.values() for member in report.unreadable}
         for member in sorted(named.intersection(self._view.members)):
-            value = (self._view.round.round_id, member)
+            value = create_exclusion_claim(self._view.state, member)
             offered = {sender: report.unreadable.get(member) for sender, report in tally.reports.items()}
             if signatures := self._view.collect_signatures(Tag.EXCLUSION, value, offered):
-                yield ExclusionRecord(*value, signatures)
+                yield ExclusionRecord(self._view.round.round_id, member, signatures)
 
     def iterate_partition_evidence(self, partition: Partition) -> Iterator[PartitionEvidenceRecord]:
         view, agreement = self._view, self.get_tally(partition).model

@@ -53,6 +53,7 @@ from fedvault.formats.statements import (
     StoredModel,
 )
 from fedvault.ledger.executor import ChainHead
+from fedvault.ledger.rounds import create_exclusion_claim
 
 # An attestation is overdue this long after twice the time that this machine needed for its own.
 ATTESTATION_SLACK_SECONDS = 0.5
@@ -198,7 +199,7 @@ class Coordinator:
     def _report_partition(self, partition: Partition, failures: list[tuple[str, range]]) -> PartitionReport:
         view, slices, tally = self.view, partition.slices, self.board.get_tally(partition)
         unreadable = {
-            member: self._sign(Tag.EXCLUSION, (view.round.round_id, member))
+            member: self._sign(Tag.EXCLUSION, create_exclusion_claim(view.state, member))
             for member, failed_slices in failures
             if failed_slices == slices
         }
@@ -325,12 +326,13 @@ class Coordinator:
                     self._sums[partition.slices] = RunningSum(partition.slices)
                 yield self._sums[partition.slices].select_job(self.inputs, view.round_config)
 
+    def _list_exclusion_jobs(self) -> Iterator[jobs.Job]:
+        for partition in self.view.own_partitions:
+            for record in self.board.iterate_exclusions(partition):
+                yield jobs.SubmitRecord((record.member, self.view.state.decision), record)
+
     def _list_decision_jobs(self) -> Iterator[jobs.Job]:
-        view = self.view
-        for partition in view.own_partitions:
-            yield from (
-                jobs.SubmitRecord(item.member, item) for item in self.board.iterate_exclusions(partition)
-            )
+        yield from self._list_exclusion_jobs()
         if self._decision and (record := self.board.create_decision_record(self._decision)):
             yield jobs.SubmitRecord(self._decision_digest, record)
 
@@ -346,7 +348,9 @@ class Coordinator:
         view, timers = self.view, Timers(now)
         if not view.own_partitions:
             return Effects([], [], timers.deadline)
-        failures = self.inputs.list_unreadable(now) if view.is_closed and not view.state.decision else []
+        failures = self.inputs.list_lost(now) if self.is_decided else []
+        if view.is_closed and not view.state.decision:
+            failures = self.inputs.list_unreadable(now)
         if view.is_final:
             self._create_report(failures)
             if self._decision is None and (decision := self.board.derive_decision()):
@@ -359,6 +363,7 @@ class Coordinator:
         reports = self._outbox.select_reports(view, self._create_report(failures), timers)
         required: list[jobs.Job] = []
         if self.is_decided:
+            required += self._list_exclusion_jobs()
             if view.machine in view.first_committee:
                 required += self._list_model_jobs()
         elif view.state.decision:

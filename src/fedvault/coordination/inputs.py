@@ -30,6 +30,8 @@ MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.1, 2.0
 UNREADABLE_SECONDS = 15.0
 # If more than a third of the inputs fail, the store is probably restarting, and the round waits for it.
 OUTAGE_SECONDS = 300.0
+# The timeout after the decision. An exclusion then ends the round, and every member must train again.
+DECIDED_INPUT_SECONDS = 300.0
 
 
 class Demand(NamedTuple):
@@ -201,19 +203,29 @@ class InputTable:
             attempts.next_time = now + min(max(delay, MIN_RETRY_SECONDS), MAX_RETRY_SECONDS)
             read.peers.next_time = min(read.peers.next_time, now)
 
+    def _measure_failures(self, now: float) -> dict[tuple[str, range], float]:
+        """Return for how long each failing read has failed in the closed round."""
+        self._close_time = min(self._close_time, now)
+        return {
+            key: min(read.holders.failed_start_time, read.peers.failed_start_time)
+            - max(read.first_failure_time, self._close_time)
+            for key, read in self._failing.items()
+            if key[0] in self._members
+        }
+
+    def list_lost(self, now: float) -> list[tuple[str, range]]:
+        """Like `list_unreadable`, for a decided round."""
+        return [
+            key for key, seconds in self._measure_failures(now).items() if seconds >= DECIDED_INPUT_SECONDS
+        ]
+
     def list_unreadable(self, now: float) -> list[tuple[str, range]]:
         """Return the reads that permit their input's exclusion. The first call marks the round's close.
 
         With two liars, one correct signature excludes an input. So the timeout never shortens, and both the
         holders and the peers must have failed an attempt that began after it (journal/540).
         """
-        self._close_time = min(self._close_time, now)
-        failed_seconds = {
-            key: min(read.holders.failed_start_time, read.peers.failed_start_time)
-            - max(read.first_failure_time, self._close_time)
-            for key, read in self._failing.items()
-            if key[0] in self._members
-        }
+        failed_seconds = self._measure_failures(now)
         if len({member for member, _ in failed_seconds}) > max(1, len(self._members) // 3):
             self._exclusion_timeout = OUTAGE_SECONDS
         return [key for key, seconds in failed_seconds.items() if seconds >= self._exclusion_timeout]

@@ -18,7 +18,7 @@ from fedvault.formats.round_records import (
 )
 from fedvault.formats.state import DecisionLink, FingerprintEntry
 from fedvault.formats.statements import ApprovedManifest, Manifest, MemberSignatures
-from fedvault.ledger import authorization, rounds
+from fedvault.ledger import authorization, copies, rounds
 from fedvault.ledger.model_holders import ModelHolders
 from fedvault.ledger.proofs import verify_quorum
 from fedvault.ledger.tables import Table, build_key
@@ -75,11 +75,23 @@ def apply_overdue(transition: Transition, record: OverdueRecord) -> None:
 
 
 def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:
-    """An exclusion after the decision would give a second model, and their difference reveals the input."""
-    rounds.apply_exclusion(transition, record)
-    if transition.state.decision:
+    """From version 3, an exclusion after the decision ends the round without a model.
+
+    A model of the other inputs would be the round's second, and their difference reveals the input.
+    """
+    state = transition.state
+    try:
+        rounds.apply_exclusion(transition, record)
+    except RefusedError as error:
+        # A correct aggregator's record can arrive just after the decision.
+        if not (state.decision and error.code == "unauthorized"):
+            raise
+        raise RefusedError(f"round {record.round_number} is decided", "round_closed") from error
+    if state.decision and transition.config.version < 3:
         raise RefusedError(f"round {record.round_number} is decided", "round_closed")
     authorization.check_committee(_list_partitions(transition), Tag.EXCLUSION, record.signatures)
+    if state.decision:
+        transition.end_round(state.round.parent)
 
 
 def mark_disclosed(transition: Transition, manifest: Manifest) -> None:
@@ -87,7 +99,9 @@ def mark_disclosed(transition: Transition, manifest: Manifest) -> None:
     for item in manifest.inputs:
         key = build_key(Table.FINGERPRINT, item.fingerprint, item.member)
         if entry := transition.tables.get(key, FingerprintEntry):
-            transition.tables.put(key, replace(entry, is_disclosed=True))
+            transition.tables.put(key, disclosed := replace(entry, is_disclosed=True))
+            if transition.config.version > 2:
+                copies.record_use(transition.tables, item.fingerprint, disclosed)
 
 
 def apply_decision(transition: Transition, record: DecisionRecord) -> None:

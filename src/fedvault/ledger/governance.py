@@ -127,6 +127,20 @@ def _roll_back(transition: Transition, change: formats.RollBack) -> None:
         transition.put_round(replace(current, parent=model))
 
 
+def _may_lose_round_key(round_config: Config, previous: Config, config: Config) -> bool:
+    """Return whether the change from `previous` leaves the round's key to aggregators that may all fail.
+
+    Of the servers, only aggregators have the key of the round's updates, and a new one gets it from another.
+    """
+    previous_names = set(previous.for_task(config.task.name).active_aggregators)
+    threshold = config.aggregator_threshold
+    tolerated_count = min(threshold - 1, len(config.active_aggregators) - threshold)
+    return any(
+        len(names.intersection(config.active_aggregators)) < min(len(names), tolerated_count + 1)
+        for names in (previous_names, previous_names.intersection(round_config.active_aggregators))
+    )
+
+
 def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
     """End the round without a model if its task is finished, or its parameters cannot be met any more."""
     round_state, config, round_config = transition.state.round, transition.config, transition.round_config
@@ -166,12 +180,11 @@ def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
                 f"retry once it is certified, or add a rollback to model {round_state.parent.round_number}"
             )
         transition.end_round(round_state.parent)
-    elif config.version > 2 and not transition.state.decision:
-        # Of the servers, only the replaced aggregators have the key of the round's updates.
-        replaced = previous.for_task(round_state.task).active_aggregators
-        is_unreadable = round_state.updates and replaced.keys().isdisjoint(config.active_aggregators)
-        if is_unreadable or is_storage_outdated(config, round_config):
-            transition.end_round(round_state.parent)
+    elif config.version > 2 and (
+        (round_state.updates and _may_lose_round_key(round_config, previous, config))
+        or is_storage_outdated(config, round_config)
+    ):
+        transition.end_round(round_state.parent)
 
 
 def _check_last_round(state: State, change: formats.SetPlan) -> None:

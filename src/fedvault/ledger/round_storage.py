@@ -29,13 +29,14 @@ def is_storage_outdated(config: Config, round_config: Config) -> bool:
 def end_outdated_rounds(transition: Transition, previous: Config, node_id: int) -> None:
     """After a change of that node's state, end each round with outdated storage parameters without a model.
 
-    Round 0 and a decided round cannot end, so a drain that would halt one raises RefusedError.
+    A drain that would halt round 0 or a decided round raises RefusedError. Round 0 cannot end, and the inputs
+    of a decided round cannot be submitted again, so only a loss ends it.
     """
     for _ in transition.iterate_tasks():
         state, config, round_config = transition.state, transition.config, transition.round_config
         if state.is_finished or not is_storage_outdated(config, round_config):
             continue
-        if state.round.parent and not state.decision:
+        if state.round.parent and (not state.decision or config.nodes[node_id].state == "lost"):
             transition.end_round(state.round.parent)
         elif config.nodes[node_id].state == "draining" and (
             count_missing_slots(config, round_config.storage)

@@ -16,9 +16,9 @@ from fedvault.formats.round_records import (
     TimedCloseRecord,
     UpdateRecord,
 )
-from fedvault.formats.state import BlobEntry, FingerprintEntry, ModelReference, RoundState, UpdateEntry
+from fedvault.formats.state import BlobEntry, FingerprintEntry, ModelReference, RoundState, State, UpdateEntry
 from fedvault.formats.statements import CertificationRequest, PublishedManifest
-from fedvault.ledger import authorization
+from fedvault.ledger import authorization, copies
 from fedvault.ledger.proofs import verify_votes
 from fedvault.ledger.round_keys import check_submit_key_count
 from fedvault.ledger.tables import Table, build_key
@@ -64,8 +64,12 @@ def certify_update(transition: Transition, record: UpdateRecord) -> None:
     fingerprint_key = build_key(Table.FINGERPRINT, fingerprint, member)
     if earlier := tables.get(fingerprint_key, FingerprintEntry):
         authorization.check_replay(earlier, transition.state, member, fingerprint)
+    use = FingerprintEntry(round_state.round_id, statement.parent, is_revoked=False)
+    if transition.config.version > 2:
+        copies.check_no_copy(tables, round_state, fingerprint)
+        copies.record_use(tables, fingerprint, use)
     _certify_blob(transition, statement.blob, fingerprint, record.receipts)
-    tables.put(fingerprint_key, FingerprintEntry(round_state.round_id, statement.parent, is_revoked=False))
+    tables.put(fingerprint_key, use)
     entry = UpdateEntry(member, fingerprint, transition.ledger_index)
     transition.put_round(replace(round_state, updates=(*round_state.updates, entry)))
 
@@ -110,6 +114,12 @@ def apply_close(transition: Transition, record: CloseRecord) -> None:
         transition.tables.put(build_key(Table.CLOSE_TIME, record.round_id), record.time_ms)
 
 
+def create_exclusion_claim(state: State, member: str) -> tuple[object, ...]:
+    """Return what aggregators sign with tag EXCLUSION. A signature from before the decision ends no round."""
+    claim = state.round.round_id, member
+    return (*claim, state.decision.digest) if state.decision else claim
+
+
 def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:
     round_state = transition.state.round
     transition.claim_unique(record.round_id, f"exclusion/{record.member}")
@@ -121,7 +131,7 @@ def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:
             transition.genesis,
             transition.config,
             Tag.EXCLUSION,
-            (record.round_id, record.member),
+            create_exclusion_claim(transition.state, record.member),
             record.signatures,
         )
     members = tuple(sorted((*round_state.unreadable_members, record.member)))

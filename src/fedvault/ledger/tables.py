@@ -17,6 +17,7 @@ class Table(Enum):
     TAG = b"A"  # ledger index, task and name in lower case: TagEntry
     CLOSE_TIME = b"C"  # round: Unix time in ms
     EVALUATION = b"E"  # round, member: EvaluationEntry
+    FIRST_USE = b"F"  # fingerprint, task: FingerprintEntry of any member; see `ledger.copies`
     NOTABLE_CHANGE = b"L"  # kind, organization and task: NotableChange
     NODE_STATES = b"N"  # config digest: (digest of its CONFIG row, the nodes' states that this row lacks)
     ROUND_KEYS = b"S"  # round, key name and member: the keys that the member has held during the round

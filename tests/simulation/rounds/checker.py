@@ -17,6 +17,7 @@ from tests.support.independent_verifier import compute_expected_factors
 
 MAX_READING_BYTES = 128 * 10**6
 MIN_OVERDUE_SECONDS = 30
+DECIDED_EXCLUSION_SECONDS = 300
 MAX_DUPLICATE_RATIO = 0.25
 MAX_ENTRIES_PER_ITEM = 8
 
@@ -61,7 +62,8 @@ class Checker:
             case records.CloseRecord():
                 self._close_times[number] = self._simulation.clock.now
             case records.ExclusionRecord():
-                assert number not in self.decisions, f"an exclusion follows the decision of round {number}"
+                if number in self.decisions:
+                    self._check_late_exclusion(number)
                 self._check_exclusion("the ledger", number, record.member)
                 self._unreadable[number].add(record.member)
             case records.DecisionRecord(decision):
@@ -126,6 +128,14 @@ class Checker:
         assert self._simulation.faults.is_lost(header, self._slices, math.inf), (
             f"{signer} excludes the readable input of {member}"
         )
+
+    def _check_late_exclusion(self, number):
+        """It must end the round, and only after the long timeout."""
+        simulation = self._simulation
+        assert (
+            simulation.ledger.head.state.round.number > number
+            and simulation.clock.now >= self._close_times[number] + DECIDED_EXCLUSION_SECONDS
+        ), f"an exclusion follows the decision of round {number}"
 
     def check_accusation(self, member):
         assert member in self._simulation.lying_aggregators, f"evidence accuses the correct {member}"

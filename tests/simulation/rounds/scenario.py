@@ -70,6 +70,7 @@ class Scenario:
     idle_aggregators: tuple = ()
     lying_nodes: tuple = ()
     reply_faults: tuple = ("none",)
+    rolls_back_lost_inputs: bool = True
     progress_timeout_seconds: float = PROGRESS_TIMEOUT_SECONDS
 
     @property

@@ -140,7 +140,8 @@ class Simulation:
     def _run_round(self, number):
         start_time = self.clock.now
         while (state := self.ledger.head.state).round.number == number:
-            if self.clock.now > start_time + ROLLBACK_SECONDS and self._lacks_decided_input():
+            is_due = self.scenario.rolls_back_lost_inputs and self.clock.now > start_time + ROLLBACK_SECONDS
+            if is_due and self._lacks_decided_input():
                 self.counters["rollbacks for lost inputs"] += 1
                 self.faults.inject_fault(RollBack("decided", 0))
             has_long_timeout = self.faults.has_permanent_loss and number in self.checker.outage_rounds

@@ -177,3 +177,12 @@ def test_decided_round_waits_for_a_lost_input_until_a_rollback():
     faults = (LoseInput("decided", 0, 7), Crash("decided", 0, "aggregator", tuple(range(5)), 1))
     counters = Simulation(Scenario(SMALL, faults), 0).run().counters
     assert (counters["rollbacks for lost inputs"], counters["ExclusionRecord"]) == (1, 0)
+
+
+def test_decided_round_with_a_lost_input_ends_without_a_rollback():
+    faults = (LoseInput("decided", 0, 7), Crash("decided", 0, "aggregator", tuple(range(5)), 1))
+    scenario = Scenario(
+        SMALL, faults, round_count=2, rolls_back_lost_inputs=False, progress_timeout_seconds=350
+    )
+    simulation = Simulation(scenario, 0).run()
+    assert (list(simulation.checker.model_records), simulation.counters["ExclusionRecord"]) == ([0, 2], 1)

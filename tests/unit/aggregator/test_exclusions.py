@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.coordination import jobs
-from fedvault.coordination.inputs import OUTAGE_SECONDS, UNREADABLE_SECONDS
+from fedvault.coordination.inputs import DECIDED_INPUT_SECONDS, OUTAGE_SECONDS, UNREADABLE_SECONDS
 from fedvault.formats.encoding import Tag
 from tests.support.consortium import get_key
 from tests.support.coordinated_round import Round, find_signature_time
@@ -84,3 +84,36 @@ def test_failures_before_the_close_do_not_count():
 )
 def test_signature_needs_failed_attempts_that_began_after_the_timeout(get_outcome, expected):
     assert find_signature_time(get_outcome) == expected
+
+
+def restart_aggregators_after_decision():
+    current = Round()
+    current.is_stalled = lambda machine, job: isinstance(job, jobs.ComputePartition)
+    current.close()
+    assert current.run(5) is None and current.decision
+    current.coordinators = {machine: current.create_coordinator(machine) for machine in current.committee}
+    current.is_stalled = lambda machine, job: False
+    current.is_unreadable = lambda machine, member: member == MEMBER
+    assert current.run(DECIDED_INPUT_SECONDS, step_seconds=1) is None and current.ledger.head.state.decision
+    return current
+
+
+def test_round_ends_if_a_decided_input_is_lost_while_the_aggregators_restart():
+    current = restart_aggregators_after_decision()
+    parent = current.ledger.head.state.round.parent
+    assert current.run(10) is None
+    assert (current.ledger.head.state.round.number, current.ledger.head.state.round.parent) == (2, parent)
+
+
+def test_decided_round_gets_its_model_if_the_holders_return_before_the_timeout():
+    current = restart_aggregators_after_decision()
+    current.is_unreadable = lambda machine, member: False
+    assert current.run().inputs == current.decision.inputs
+
+
+def test_lost_input_is_excluded_while_two_aggregators_are_down():
+    current = Round()
+    current.coordinators = {machine: current.coordinators[machine] for machine in current.committee[:3]}
+    current.is_unreadable = lambda machine, member: member == MEMBER
+    current.close()
+    assert current.run().unreadable_members == (MEMBER,)

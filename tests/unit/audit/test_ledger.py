@@ -82,7 +82,8 @@ def test_committed_replay_of_an_earlier_round_is_rejected_with_the_whole_history
     fingerprint = consortium.submit(0).signed.statement.fingerprint
     consortium.finish_round()
     values = consortium.ledger.store.values
-    del values[next(key for key in values if key.startswith(b"f" + fingerprint))]
+    for table in (b"f", b"F"):
+        del values[next(key for key in values if key.startswith(table + fingerprint))]
     consortium.submit(0, consortium.payloads[fingerprint])
     with pytest.raises(CheckError, match=r"check 6 \(rules\).*is a replay"):
         verify_export(consortium.export_ledger(tmp_path / "ledger"), consortium.genesis)

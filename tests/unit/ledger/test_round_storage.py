@@ -34,6 +34,13 @@ def change_node(scenario, kind, node_id):
     scenario.commit(CHANGES[kind](scenario.consortium, scenario.ledger.head, node_id))
 
 
+def decide_round(scenario):
+    consortium, ledger = scenario.consortium, scenario.ledger
+    scenario.commit(*(consortium.create_update(ledger.head, member) for member in scenario.config.trainers))
+    scenario.commit(consortium.create_close(ledger.head))
+    scenario.commit(consortium.create_decision(ledger.head))
+
+
 def map_round_codes(scenario):
     return {task: config.storage.code for task, config in scenario.ledger.head.round_configs.items()}
 
@@ -68,11 +75,31 @@ def test_drain_that_would_halt_a_decided_round_is_refused():
     scenario = create_scenario(Code(4, 2))
     consortium, ledger = scenario.consortium, scenario.ledger
     scenario.commit_changes(formats.SetParameters(code=Code(3, 2)))
-    scenario.commit(*(consortium.create_update(ledger.head, member) for member in scenario.config.trainers))
-    scenario.commit(consortium.create_close(ledger.head))
-    scenario.commit(consortium.create_decision(ledger.head))
+    decide_round(scenario)
     change_node(scenario, "drain", NODE_IDS[0])
     drain = CHANGES["drain"](consortium, ledger.head, NODE_IDS[1])
     scenario.assert_refused(drain, RefusedError, "model of round 2")
     scenario.commit(consortium.create_model(ledger.head))
     scenario.commit(drain)
+
+
+@pytest.mark.parametrize("kind", ["validators", "node", "owner"])
+def test_decided_round_ends_once_a_loss_leaves_no_room_for_its_replaced_code(kind):
+    scenario = create_scenario(Code(4, 2))
+    scenario.commit_changes(formats.SetParameters(code=Code(3, 2)))
+    decide_round(scenario)
+    for node_id in NODE_IDS[:2]:
+        change_node(scenario, kind, node_id)
+    assert (scenario.state.round.number, map_round_codes(scenario)[DEFAULT_TASK]) == (3, Code(3, 2))
+    scenario.run_round()
+    assert scenario.state.round.parent.round_number == 3
+
+
+def test_decided_round_ends_if_its_code_is_replaced_after_a_loss():
+    scenario = create_scenario(Code(3, 2))
+    decide_round(scenario)
+    for node_id in NODE_IDS[:2]:
+        change_node(scenario, "validators", node_id)
+    assert scenario.state.decision
+    scenario.commit_changes(formats.SetParameters(code=Code(2, 2)))
+    assert set(map_round_codes(scenario).values()) == {Code(2, 2)}

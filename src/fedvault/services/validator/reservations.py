@@ -12,6 +12,7 @@ from fedvault.formats.encoding import decode, encode
 from fedvault.formats.requests import ReserveRound
 from fedvault.ledger.authorization import check_round_open, check_sender
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.copies import check_no_copy
 from fedvault.network.turns import run_outside_turns
 from fedvault.runtime.files import write_file
 from fedvault.runtime.loop import stop_process
@@ -52,6 +53,8 @@ class Reservations:
             raise RefusedError(f"only {member.name!r} may reserve a round for its update")
         check_sender(self._ledger.genesis, head.config, signed)
         check_round_open(head.state.round, statement.round_number)
+        # The ledger would refuse the update, and a reservation would keep the member from submitting another.
+        check_no_copy(self._ledger.tables, head.state.round, statement.fingerprint)
         slot = statement.task, statement.round_number, statement.member
         if self._fingerprints.get(slot, statement.fingerprint) != statement.fingerprint:
             return False
