@@ -1,5 +1,8 @@
 """An update is refused in a second task, also in another dtype or with other last bits."""
 
+import asyncio
+from unittest import mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -7,8 +10,11 @@ from msgspec.structs import replace
 from fedvault import RefusedError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
+from fedvault.home.signing_log import lock_reservations
+from fedvault.remote.shard_writer import Upload
 from tests.cluster.harness import TIMEOUT
 from tests.cluster.task_support import create_task
+from tests.support.interrupted_submissions import CrashError
 
 MEMBER = "member-00"
 
@@ -42,13 +48,58 @@ def test_same_values_are_refused_in_a_task_with_another_dtype(cluster, tmp_path)
     assert submit_update(cluster, "half", third).round_number == 2
 
 
-def test_near_copy_is_refused_in_each_task_with_the_same_parent(cluster, tmp_path):
-    cluster.run_round().save(tmp_path)
-    create_task(cluster, "second", model=tmp_path)
+def create_near_copies(cluster, directory):
+    """Return two updates for the parent that `default` and the new task `second` share."""
+    cluster.run_round().save(directory)
+    create_task(cluster, "second", model=directory)
     update = cluster.create_update(MEMBER, 2)
-    near_copy = {name: values * (1 + 2**-20) for name, values in update.items()}
+    return update, {name: values * (1 + 2**-20) for name, values in update.items()}
+
+
+def test_near_copy_is_refused_in_each_task_with_the_same_parent(cluster, tmp_path):
+    update, near_copy = create_near_copies(cluster, tmp_path)
     submit_update(cluster, "second", update)
     assert_replay(cluster, "default", near_copy, "nearly equals that of round 1 of task 'second'")
     cluster.run_round(cluster.members[1:], "second")
     assert_replay(cluster, "default", near_copy, "nearly equals that of round 1 of task 'second'")
     assert submit_update(cluster, "default", cluster.create_update(MEMBER, 3)).round_number == 2
+
+
+def test_near_copy_that_is_saved_during_the_upload_gets_the_update_refused(cluster, tmp_path):
+    update, *pending_copies = create_near_copies(cluster, tmp_path)
+    complete_upload = Upload.complete
+
+    async def submit_copy_and_upload(upload, config):
+        if pending_copies:
+            await asyncio.to_thread(submit_update, cluster, "second", pending_copies.pop())
+        return await complete_upload(upload, config)
+
+    with mock.patch.object(Upload, "complete", submit_copy_and_upload):
+        assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
+    assert submit_update(cluster, "default", cluster.create_update(MEMBER, 3)).round_number == 2
+
+
+def test_near_copy_of_an_update_without_a_certificate_yet_is_refused(cluster, tmp_path):
+    update, near_copy = create_near_copies(cluster, tmp_path)
+    ledger = cluster.get_client(MEMBER, "default").session.ledger
+    with mock.patch.object(ledger, "submit_record", side_effect=CrashError), pytest.raises(CrashError):
+        submit_update(cluster, "default", update)
+    assert_replay(cluster, "second", near_copy, "nearly equals that of round 2, which can become")
+    assert submit_update(cluster, "second", cluster.create_update(MEMBER, 3)).round_number == 1
+    assert submit_update(cluster, "default", update).round_number == 2
+
+
+def test_reservations_of_one_home_exclude_each_other(cluster):
+    home, events = cluster.get_client(MEMBER).home, []
+
+    async def hold_lock(name):
+        async with lock_reservations(home):
+            events.append(name)
+            await asyncio.sleep(0)
+            events.append(name)
+
+    async def hold_locks():
+        await asyncio.gather(hold_lock("first"), hold_lock("second"))
+
+    asyncio.run(hold_locks())
+    assert events == ["first", "first", "second", "second"]

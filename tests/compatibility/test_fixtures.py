@@ -5,6 +5,7 @@ import subprocess
 import time
 from hashlib import sha256
 from itertools import product
+from unittest import mock
 
 import pytest
 
@@ -209,13 +210,23 @@ def test_one_validator_cannot_hide_a_revoked_update_of_version_1(upgraded_cluste
         resubmit_update(upgraded_cluster, 2, "member-00", parent)
 
 
+def test_revoked_update_of_version_1_is_refused_with_skip_checks(upgraded_cluster):
+    parent = upgraded_cluster.get_client().get_model()
+    with pytest.raises(RefusedError, match="round 2, where it was revoked"):
+        resubmit_update(upgraded_cluster, 2, "member-00", parent, skip_checks=True)
+
+
 def test_round_repeated_after_a_rollback_to_version_1_gives_the_same_bytes(upgraded_cluster, tmp_path):
     cluster, auditor = upgraded_cluster, upgraded_cluster.get_client()
     cluster.run_round()
     execute_proposal(cluster, "--rollback", 2)
     auditor.get_model().save(tmp_path / "parent")
-    for member in cluster.members:
-        resubmit_update(cluster, 3, member, tmp_path / "parent", skip_checks=True)
+    with pytest.raises(RefusedError, match="round 3, where it became an input of a model"):
+        resubmit_update(cluster, 3, "member-01", tmp_path / "parent", skip_checks=True)
+    # Only a modified client repeats an input of version 1.
+    with mock.patch("fedvault.client.unchecked_submission.check_version_1_use"):
+        for member in cluster.members:
+            resubmit_update(cluster, 3, member, tmp_path / "parent", skip_checks=True)
     expected, model = auditor.get_model(3), auditor.wait_for_model(7, TIMEOUT)
     assert (model.manifest.parent, bytes(model.payload)) == (
         expected.manifest.parent,

@@ -1,18 +1,15 @@
 """Known issues of submissions that are interrupted, or that skip the client's checks."""
 
-import asyncio
+import shutil
 from contextlib import suppress
 from unittest import mock
 
 import pytest
 
-from fedvault import RefusedError, UnavailableError
-from fedvault.remote.shard_writer import Upload
+from fedvault import Client, RefusedError, UnavailableError
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT
 from tests.cluster.task_support import create_task
-from tests.compatibility.fixture_support import extract_fixture
-from tests.compatibility.write_fixture import open_cluster
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.interrupted_submissions import CrashError, submit_until_reserved
 from tests.support.storage import get_shard_root, list_shard_copies
@@ -34,20 +31,6 @@ def test_ledger_refuses_receipts_from_before_the_loss_of_their_disks(cluster):
         client.run(client.session.ledger.submit_record(record), TIMEOUT)
     if client.get_round(1).updates and not list_shard_copies(cluster, get_shard_root(cluster, 1, MEMBER)):
         raise KnownIssueError("the update is certified, and no node has a shard of it")
-
-
-@known_issue
-def test_ledger_refuses_a_revoked_update_of_release_0_1_under_its_new_fingerprint(tmp_path):
-    with open_cluster(extract_fixture("0.1.0", tmp_path) / "cluster") as cluster:
-        cluster.start()
-        auditor = cluster.get_client()
-        assert next(item for item in auditor.get_round(2).updates if item.member == MEMBER).revoked_index
-        tensors, parent = auditor.get_update(2, MEMBER).tensors, auditor.get_model()
-        with suppress(RefusedError):
-            cluster.get_client(MEMBER).submit_update(
-                tensors, parent=parent, timeout=TIMEOUT, skip_checks=True
-            )
-            raise KnownIssueError("the revoked update is certified again")
 
 
 @known_issue
@@ -84,28 +67,23 @@ def test_member_whose_reserved_update_is_revoked_submits_another(cluster):
 
 
 @known_issue
-def test_concurrent_near_copies_are_not_saved_in_two_tasks(cluster, tmp_path):
-    """The second task's submission starts and ends during the first one's upload."""
-    cluster.run_round().save(tmp_path)
-    create_task(cluster, "second", model=tmp_path)
-    update = cluster.create_update(MEMBER, 2)
-    pending_copies = [{name: values * (1 + 2**-20) for name, values in update.items()}]
-    clients = {task: cluster.get_client(MEMBER, task) for task in ("default", "second")}
-    complete_upload = Upload.complete
-
-    def submit_update(task, tensors):
-        clients[task].submit_update(tensors, parent=clients[task].get_model(timeout=TIMEOUT), timeout=TIMEOUT)
-
-    async def submit_copy_and_upload(upload, config):
-        if pending_copies:
-            await asyncio.to_thread(submit_update, "second", pending_copies.pop())
-        return await complete_upload(upload, config)
-
+def test_near_copies_from_two_copies_of_a_home_are_not_saved_in_two_tasks(cluster, tmp_path):
+    """The copy's submission starts and ends while the first one's record is on its way to the ledger."""
+    cluster.run_round().save(tmp_path / "model")
+    create_task(cluster, "second", model=tmp_path / "model")
+    update, client = cluster.create_update(MEMBER, 2), cluster.get_client(MEMBER, "default")
+    shutil.copytree(cluster.get_home(MEMBER), tmp_path / "home")
+    with (
+        mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError) as submit_record,
+        pytest.raises(CrashError),
+    ):
+        client.submit_update(update, parent=client.get_model(timeout=TIMEOUT), timeout=TIMEOUT)
+    near_copy = {name: values * (1 + 2**-20) for name, values in update.items()}
     try:
-        with mock.patch.object(Upload, "complete", submit_copy_and_upload):
-            submit_update("default", update)
+        with Client(tmp_path / "home", task="second") as copy:
+            copy.submit_update(near_copy, parent=copy.get_model(timeout=TIMEOUT), timeout=TIMEOUT)
+        client.run(client.session.ledger.submit_record(*submit_record.call_args.args), TIMEOUT)
     except RefusedError as error:
         assert error.code == "replay"
         return
-    assert not pending_copies
     raise KnownIssueError("both tasks have certified the same training")

@@ -6,12 +6,14 @@ Two models with some inputs in common reveal the others by their difference.
 import asyncio
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any, get_args
 
 from msgspec.structs import replace
 
 from fedvault.client.blob_reads import READ_RETRY_SECONDS, CertifiedModel, fetch_update, read_model
+from fedvault.client.interrupted_updates import fetch_interrupted_update
 from fedvault.client.ledger_reads import get_round_state, iterate_child_rounds
 from fedvault.client.results import Update
 from fedvault.client.session import Session
@@ -22,7 +24,8 @@ from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import FingerprintQuery, ModelRoundsQuery, RunQuery
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, split_round_id
 from fedvault.formats.spec import Dtype
-from fedvault.formats.state import FingerprintEntry
+from fedvault.formats.state import FingerprintEntry, ModelReference
+from fedvault.home.signing_log import lock_reservations, read_reservation
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.authorization import RETRAINING_ADVICE, check_replay
 from fedvault.remote.blob_lookup import locate_blob
@@ -71,10 +74,21 @@ async def _check_other_dtypes(session: Session, head: Head, update: NewUpdate) -
 
 async def check_earlier_use(session: Session, head: Head, update: NewUpdate) -> bool:
     """Return whether the member has submitted `update` before; raise RefusedError if it may not repeat it."""
-    ledger, round_id, is_repeated = session.ledger, head.state.round.round_id, False
     if await _has_several_tasks(session, head):
         await _check_other_dtypes(session, head, update)
-    for fingerprint in update.fingerprints:
+    return await _check_fingerprints(session, head, update, update.fingerprints)
+
+
+async def check_version_1_use(session: Session, head: Head, update: NewUpdate) -> None:
+    """The part of `check_earlier_use` that the ledger cannot repeat."""
+    await _check_fingerprints(session, head, update, update.fingerprints[1:])
+
+
+async def _check_fingerprints(
+    session: Session, head: Head, update: NewUpdate, fingerprints: tuple[bytes, ...]
+) -> bool:
+    ledger, round_id, is_repeated = session.ledger, head.state.round.round_id, False
+    for fingerprint in fingerprints:
         query = FingerprintQuery(session.home.name, fingerprint)
         if fingerprint == update.fingerprint:
             # If one validator hides a replay, the ledger still refuses it.
@@ -186,6 +200,49 @@ async def _measure_distances(
     return _compute_distance(earlier, elements), _compute_distance(parent, earlier)
 
 
+def _refuse_near_copy(distances: tuple[float, float] | None, round_id: RoundId, *, is_current: bool) -> None:
+    """`distances` are those of the update of `round_id` from the new update and from its parent."""
+    if distances and distances[0] <= NEAR_COPY_FRACTION * distances[1] < math.inf:
+        verb = "can become" if is_current else "became"
+        raise RefusedError(
+            f"the update nearly equals that of round {round_id}, which {verb} an input of a model; "
+            f"{RETRAINING_ADVICE}",
+            "replay",
+        )
+
+
+async def _fetch_reserved_update(session: Session, head: Head) -> NewUpdate | None:
+    """Return the update that the home is submitting to the open round, unless it is lost for good."""
+    current = head.state.round
+    if current.phase != "open" or current.find_update(session.home.name):
+        return None
+    reservation = read_reservation(session.home, current.round_id)
+    if reservation is None or (stored := reservation.stored) is None:
+        return None
+    while True:
+        try:
+            return await fetch_interrupted_update(session, stored)
+        except InvalidBlobError:
+            return None
+        except (IntegrityError, UnavailableError) as error:
+            head = await session.ledger.read_barrier()
+            if await is_blob_lost(session.pool, head.config, stored.statement.blob, stored.holders):
+                return None
+            set_stage(f"waiting to compare the update with an earlier one: {error}", "unavailable")
+            await asyncio.sleep(READ_RETRY_SECONDS)
+
+
+async def _check_reserved_update(
+    session: Session, head: Head, elements: "Elements", read_parent: Callable[[], Awaitable[CertifiedModel]]
+) -> None:
+    """Compare `elements` with the home's update for the session's task that has no certificate yet."""
+    if update := await _fetch_reserved_update(session, head):
+        parent = session.model_layout.get_elements((await read_parent()).payload)
+        reserved = _get_update_elements(session, update.payload)
+        distances = _compute_distance(reserved, elements), _compute_distance(parent, reserved)
+        _refuse_near_copy(distances, head.state.round.round_id, is_current=True)
+
+
 async def _check_distances(
     session: Session,
     head: Head,
@@ -196,38 +253,60 @@ async def _check_distances(
     """Compare `elements` with the member's disclosed updates from that model of the session's task."""
     async for number, fingerprint in _iterate_disclosed_rounds(session, head, parent_round):
         distances = await _measure_distances(session, number, fingerprint, elements, read_parent)
-        if distances and distances[0] <= NEAR_COPY_FRACTION * distances[1] < math.inf:
-            verb = "can become" if number == head.state.round.number else "became"
-            raise RefusedError(
-                f"the update nearly equals that of round {session.ledger.get_round_id(number)}, which {verb} "
-                f"an input of a model; {RETRAINING_ADVICE}",
-                "replay",
-            )
+        round_id = session.ledger.get_round_id(number)
+        _refuse_near_copy(distances, round_id, is_current=number == head.state.round.number)
+
+
+@asynccontextmanager
+async def exclude_concurrent_copies(session: Session, head: Head, payload: memoryview) -> AsyncIterator[None]:
+    """Enclose the home's reservation of a round, so that of two near copies in two tasks one is refused."""
+    ledger, parent = session.ledger, head.state.round.parent
+    assert parent is not None
+    if await _has_several_tasks(session, ledger.head):
+        round_ids = await ledger.run_query(ModelRoundsQuery(parent.fingerprint), list[RoundId], ledger.head)
+        if any(split_round_id(item)[0] != ledger.task for item in round_ids):
+            async with lock_reservations(session.home):
+                await _check_other_tasks(session, parent, round_ids, payload)
+                yield
+            return
+    yield
+
+
+async def _check_other_tasks(
+    session: Session, parent: ModelReference, round_ids: list[RoundId], payload: memoryview
+) -> None:
+    """`round_ids` has the rounds of all tasks whose model equals `parent`."""
+    # The member may no longer read the models of the other task.
+    read_parent = partial(read_model, session, parent.round_number)
+    for task, number in map(split_round_id, round_ids):
+        if task == session.ledger.task:
+            continue
+        elements, other = _get_update_elements(session, payload), Session(session.home, task)
+        try:
+            head = await other.ledger.read_barrier()
+            await _check_distances(other, head, number, elements, read_parent)
+            if head.state.round.parent == ModelReference(number, parent.fingerprint):
+                await _check_reserved_update(other, head, elements, read_parent)
+        finally:
+            await other.close()
 
 
 async def check_near_copies(session: Session, head: Head, payload: memoryview) -> None:
     """Raise RefusedError if the update nearly equals an input of another model with the same parent.
 
     The ledger refuses only an equal fingerprint, and repeated training can differ in its last bits. A
-    rollback has abandoned that model, or it is of another task.
+    rollback has abandoned that model, or its decided round has ended without it, or it is of another task.
     """
     ledger, parent = session.ledger, head.state.round.parent
     assert parent is not None
-    # The member may no longer read the models of the other task.
     read_parent = partial(read_model, session, parent.round_number)
     restored = {(item.task, item.restored_round) for item in head.state.all_rollbacks}
+    if head.state.round.number > parent.round_number + 1:
+        restored.add((ledger.task, parent.round_number))
     round_ids = [ledger.get_round_id(parent.round_number)]
     if await _has_several_tasks(session, head):
         round_ids = await ledger.run_query(ModelRoundsQuery(parent.fingerprint), list[RoundId], head)
     for task, number in map(split_round_id, round_ids):
-        if task == ledger.task and (task, number) not in restored:
-            continue
-        elements = _get_update_elements(session, payload)
-        if task == ledger.task:
-            await _check_distances(session, head, number, elements, read_parent)
-            continue
-        other = Session(session.home, task)
-        try:
-            await _check_distances(other, await other.ledger.read_barrier(), number, elements, read_parent)
-        finally:
-            await other.close()
+        if task == ledger.task and (task, number) in restored:
+            await _check_distances(session, head, number, _get_update_elements(session, payload), read_parent)
+    await _check_other_tasks(session, parent, round_ids, payload)

@@ -5,7 +5,12 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
-from fedvault.client.disclosure import check_earlier_use, check_near_copies, record_sketch
+from fedvault.client.disclosure import (
+    check_earlier_use,
+    check_near_copies,
+    exclude_concurrent_copies,
+    record_sketch,
+)
 from fedvault.client.interrupted_updates import fetch_interrupted_update
 from fedvault.client.kept_updates import UpdateKeeper
 from fedvault.client.ledger_reads import get_round_state
@@ -212,7 +217,11 @@ class Submission:
         if not is_dry_run:
             holders = list_holders(item for _, item in sorted(signed.upload.receipts.items()))
             stored = StoredUpdate(signed.encoded.statement, holders, signed.encoded.reference)
-            reserved = await asyncio.to_thread(reserve_round, home, self.round_id, fingerprint, stored)
+            if (reserved := read_reservation(home, self.round_id)) is None:
+                async with exclude_concurrent_copies(self.session, self.head, self.update.payload):
+                    reserved = await asyncio.to_thread(
+                        reserve_round, home, self.round_id, fingerprint, stored
+                    )
             if reserved.fingerprint != fingerprint:
                 raise RefusedError(
                     f"this home is already submitting update {reserved.fingerprint.hex()} to round "

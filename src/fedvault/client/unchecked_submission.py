@@ -3,6 +3,7 @@
 from contextlib import suppress
 from dataclasses import replace
 
+from fedvault.client.disclosure import check_version_1_use
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.results import Certificate
 from fedvault.client.session import Session
@@ -28,6 +29,7 @@ class _UncheckedSubmission(Submission):
         return False
 
     async def sign_update(self) -> SignedUpdate:
+        await check_version_1_use(self.session, self.head, self.update)
         # The record keeps a later checked submission from conflicting with this one.
         reserve_round(self.session.home, self.round_id, self.update.fingerprint)
         encoded = encode_update(self.session, self.head, self.update, self.round_id)

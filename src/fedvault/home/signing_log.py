@@ -3,12 +3,15 @@
 A file has the fingerprint in hex. Its next lines are the `StoredUpdate`, and the hash of both, also in hex.
 """
 
+import asyncio
+import fcntl
 import logging
 import os
 import re
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, asynccontextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 from blake3 import blake3
 
@@ -18,6 +21,7 @@ from fedvault.formats.round_ids import RoundId, format_round_id
 from fedvault.formats.statements import Statement
 from fedvault.home.directory import Home
 from fedvault.runtime.files import create_directory, write_file
+from fedvault.runtime.locks import POLL_INTERVAL_SECONDS
 
 logger = logging.getLogger(__name__)
 
@@ -97,6 +101,33 @@ def reserve_round(
                 f"cannot record the fingerprint in {path}, so the update was not submitted: {error}"
             ) from error
     return reservation
+
+
+@asynccontextmanager
+async def lock_reservations(home: Home) -> AsyncIterator[None]:
+    """Exclude the other holders of this lock, in any process that shares the home."""
+    path = _get_path(home, 0).with_name(".lock")
+    with ExitStack() as stack:
+        try:
+            create_directory(path.parent)
+            file = stack.enter_context(path.open("ab"))
+            while not _try_lock(file):
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        except (OSError, DurabilityError) as error:
+            raise InvalidInputError(
+                f"cannot lock {path}, so the update was not submitted: {error}"
+            ) from error
+        # Closing the file does not release the lock while a forked process has its descriptor.
+        stack.callback(fcntl.flock, file, fcntl.LOCK_UN)
+        yield
+
+
+def _try_lock(file: BinaryIO) -> bool:
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
 
 
 def release_round(home: Home, round_id: RoundId, fingerprint: bytes) -> None:

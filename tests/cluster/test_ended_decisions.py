@@ -1,0 +1,81 @@
+"""What members see after a decided round has ended without its model, and after a copied update."""
+
+import pytest
+
+from fedvault import RefusedError
+from fedvault.coordination import inputs, jobs
+from tests.cluster.governance_support import execute_proposal, read_head
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.support.faulty_aggregators import hold_jobs
+from tests.support.faulty_servers import start_faulty
+from tests.support.storage import get_shard_root, list_shard_copies
+
+MEMBER, LOST_MEMBER = "member-00", "member-01"
+
+
+def shorten_decided_timeout():
+    """For a correct aggregator."""
+    inputs.DECIDED_INPUT_SECONDS = 5.0
+
+
+def decide_round(cluster, directory):
+    """Return the update of MEMBER, once round 1 is decided and its aggregators are killed."""
+    names, parent = cluster.list_names("aggregator"), cluster.get_client().get_model()
+    (directory / jobs.ComputePartition.__name__).touch()
+    start_faulty(cluster, hold_jobs, names, directory)
+    updates = {member: cluster.create_update(member, 1, parent) for member in cluster.members}
+    for member, update in updates.items():
+        cluster.get_client(member).submit_update(update, parent=parent, timeout=TIMEOUT)
+    wait_until(lambda: read_head(cluster).state.decision)
+    cluster.kill(*names)
+    return updates[MEMBER]
+
+
+def check_next_round(cluster, directory, update):
+    client, auditor = cluster.get_client(MEMBER), cluster.get_client()
+    parent = client.wait_for_parent(2, timeout=TIMEOUT)
+    assert (parent.round_number, client.get_outcome(1, timeout=TIMEOUT).state) == (0, "unused")
+    for tensors in (update, {name: values * (1 + 2**-20) for name, values in update.items()}):
+        with pytest.raises(RefusedError, match="train again"):
+            client.submit_update(tensors, parent=parent, timeout=TIMEOUT)
+    for member in cluster.members:
+        tensors = cluster.create_update(member, 2, parent)
+        cluster.get_client(member).submit_update(tensors, parent=parent, timeout=TIMEOUT)
+    assert len(auditor.wait_for_model(2, TIMEOUT).manifest.inputs) == len(cluster.members)
+    cluster.run_cli("audit", "export", "--round", 1, "--last-round", 2, "--output", directory / "bundle")
+    report = run_cli(
+        "audit", "verify", directory / "bundle", "--genesis", cluster.genesis_path, "--json"
+    ).json
+    assert [item["outcome"] for item in report["rounds"]] == ["cancelled", "model"]
+
+
+def test_rounds_continue_after_a_decided_input_is_lost(cluster, tmp_path):
+    update, nodes = decide_round(cluster, tmp_path), cluster.list_names("storage")
+    copies = list_shard_copies(cluster, get_shard_root(cluster, 1, LOST_MEMBER))
+    cluster.kill(*nodes)
+    for copy in copies:
+        copy.unlink()
+    cluster.start(*nodes)
+    start_faulty(cluster, shorten_decided_timeout, cluster.list_names("aggregator"))
+    check_next_round(cluster, tmp_path, update)
+    records = cluster.get_client().list_records()
+    assert [item.member for item in records if item.kind == "exclusion"] == [LOST_MEMBER]
+
+
+def test_rounds_continue_after_the_aggregators_of_a_decided_round_are_replaced(create_cluster, tmp_path):
+    cluster = create_cluster(aggregation={"aggregators": ["member-00"], "threshold": 1})
+    update = decide_round(cluster, tmp_path)
+    execute_proposal(cluster, "--aggregators", "member-01")
+    cluster.start("member-01-aggregator")
+    check_next_round(cluster, tmp_path, update)
+
+
+def test_exact_copy_of_another_members_update_is_refused_and_a_changed_one_is_saved(cluster):
+    model, client = cluster.run_round(), cluster.get_client(MEMBER)
+    copy = cluster.get_client().get_update(1, LOST_MEMBER).tensors
+    with pytest.raises(RefusedError, match="it was submitted in round 1") as caught:
+        client.submit_update(copy, parent=model, timeout=TIMEOUT)
+    assert caught.value.code == "replay"
+    changed = {name: values.copy() for name, values in copy.items()}
+    next(iter(changed.values())).view("uint32").flat[0] ^= 1
+    assert client.submit_update(changed, parent=model, timeout=TIMEOUT).round_number == 2
