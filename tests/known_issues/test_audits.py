@@ -6,13 +6,19 @@ import os
 from contextlib import suppress
 from types import SimpleNamespace
 
-from fedvault.errors import UnavailableError
+from fedvault.audit.checks import CheckError
+from fedvault.audit.verify import verify_export
+from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.requests import ReadShard
 from fedvault.network.server import Call, Reply
 from fedvault.runtime.log_writer import NonBlockingHandler
 from fedvault.services.access_log import AccessLog
+from tests.cluster.governance_support import execute_proposal
+from tests.cluster.harness import TIMEOUT
+from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 from tests.known_issues.support import KnownIssueError, known_issue
+from tests.support.bundles import AuditedConsortium
 from tests.support.consortium import create_genesis
 
 
@@ -41,3 +47,34 @@ def test_repair_reads_no_shard_without_a_line_in_the_access_log(monkeypatch):
         patch.setattr(logging.root, "handlers", [handler])
         assert asyncio.run(server.handler(call)).body == b"shard"
         raise KnownIssueError("the shard is sent, although the log has no reader")
+
+
+@known_issue
+def test_bundle_with_a_false_exclusion_as_unreadable_fails(tmp_path):
+    """The aggregators sign the exclusion without a failed read."""
+    consortium = AuditedConsortium()
+    for index in range(4):
+        consortium.submit(index)
+    consortium.close()
+    consortium.exclude_unreadable("member-03")
+    consortium.certify(consortium.aggregate())
+    bundle = consortium.export_rounds(tmp_path / "bundle", 1)
+    with suppress(CheckError):
+        report = verify_export(bundle, consortium.genesis)
+        assert (report.matches, report.rounds[0].excluded[0].status) == (None, "attested")
+        raise KnownIssueError("the exclusion is neither verified nor refuted")
+
+
+@known_issue
+def test_participant_that_joined_later_reads_an_earlier_model(create_cluster):
+    cluster = create_cluster(rounds={"key_rotation_rounds": 1})
+    expected = create_task(cluster, "private", *PARTICIPANT_OPTIONS).fingerprint
+    for _ in range(2):
+        cluster.run_round(PARTICIPANTS, "private")
+    execute_proposal(cluster, "--task", "private", "--participant", OUTSIDER)
+    cluster.run_cli("keys", "sync")
+    try:
+        assert cluster.get_client(OUTSIDER, "private").get_model(0, timeout=TIMEOUT).fingerprint == expected
+    except RefusedError as error:
+        assert "lacks generation" in str(error)
+        raise KnownIssueError("no reader may share the model's key with the participant") from error
