@@ -30,6 +30,8 @@ MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.1, 2.0
 UNREADABLE_SECONDS = 15.0
 # If more than a third of the inputs fail, the store is probably restarting, and the round waits for it.
 OUTAGE_SECONDS = 300.0
+# Once at most a third fail again, the remaining holders get this long to return, within OUTAGE_SECONDS.
+RECOVERY_SECONDS = 75.0
 # The timeout after the decision. An exclusion then ends the round, and every member must train again.
 DECIDED_INPUT_SECONDS = 300.0
 
@@ -65,6 +67,11 @@ class _FailingRead:
     holders: _Attempts = field(default_factory=_Attempts)
     peers: _Attempts = field(default_factory=_Attempts)
 
+    @property
+    def failed_start_time(self) -> float:
+        """The time since which both the holders and the peers have failed an attempt."""
+        return min(self.holders.failed_start_time, self.peers.failed_start_time)
+
 
 @dataclass(slots=True)
 class PartitionInputs:
@@ -97,7 +104,9 @@ class InputTable:
         # The priority of each read that the last poll selected.
         self._priorities: dict[_AttemptKey, int] = {}
         self._failing: dict[tuple[str, range], _FailingRead] = {}
-        self._close_time, self._exclusion_timeout = math.inf, UNREADABLE_SECONDS
+        self._close_time = math.inf
+        # When the closed round's latest outage of the store has ended. It is infinite during one.
+        self._outage_end_time = -math.inf
 
     def is_certified(self, member: str) -> bool:
         return member in self._certified
@@ -207,8 +216,7 @@ class InputTable:
         """Return for how long each failing read has failed in the closed round."""
         self._close_time = min(self._close_time, now)
         return {
-            key: min(read.holders.failed_start_time, read.peers.failed_start_time)
-            - max(read.first_failure_time, self._close_time)
+            key: read.failed_start_time - max(read.first_failure_time, self._close_time)
             for key, read in self._failing.items()
             if key[0] in self._members
         }
@@ -222,13 +230,21 @@ class InputTable:
     def list_unreadable(self, now: float) -> list[tuple[str, range]]:
         """Return the reads that permit their input's exclusion. The first call marks the round's close.
 
-        With two liars, one correct signature excludes an input. So the timeout never shortens, and both the
-        holders and the peers must have failed an attempt that began after it (journal/540).
+        With two liars, one correct signature excludes an input. So both the holders and the peers must have
+        failed an attempt that began after the timeout (journal/540, 966).
         """
         failed_seconds = self._measure_failures(now)
         if len({member for member, _ in failed_seconds}) > max(1, len(self._members) // 3):
-            self._exclusion_timeout = OUTAGE_SECONDS
-        return [key for key, seconds in failed_seconds.items() if seconds >= self._exclusion_timeout]
+            self._outage_end_time = math.inf
+        elif self._outage_end_time == math.inf:
+            self._outage_end_time = now
+        recovery_time = self._outage_end_time + RECOVERY_SECONDS
+        return [
+            key
+            for key, seconds in failed_seconds.items()
+            if seconds >= OUTAGE_SECONDS
+            or (seconds >= UNREADABLE_SECONDS and self._failing[key].failed_start_time >= recovery_time)
+        ]
 
     def _get_priority(self, key: _AttemptKey, demands: Mapping[range, Demand]) -> int | None:
         """Return None if the attempt is not to run."""

@@ -35,7 +35,7 @@ class RoundRunner:
         self._process, self._simulation, self._checker = process, simulation, simulation.checker
         self.coordinator = Coordinator(simulation.genesis, process.key, process.machine, process.head)
         self.read_counts, self._results = Counter(), {}
-        self._completed_reads, self._failing_reads = set(), set()
+        self._completed_reads = set()
         self._tasks, self._priorities, self._located = {}, {}, set()
         self._poll_time, self._is_stopped = math.inf, False
         self.request_poll()
@@ -56,7 +56,6 @@ class RoundRunner:
         process, self._poll_time = self._process, math.inf
         effects = self.coordinator.poll(process.clock.now)
         self.request_poll(effects.deadline - process.clock.now + POLL_DELAY_SECONDS)
-        self._checker.observe_failures(self.coordinator.view, {member for member, _ in self._failing_reads})
         for machine, report in effects.reports:
             process.send_report(process.network.servers[machine.get_endpoint(process.head.config)], report)
         running = {job: task for job, task in self._tasks.items() if not task.is_done}
@@ -99,12 +98,9 @@ class RoundRunner:
             )
         except UnavailableError:
             self._simulation.write_trace(process, "cannot read", *key, "from peers" * job.uses_peers)
-            if job.statement in self._located and not self.read_counts[job.statement, job.slices]:
-                self._failing_reads.add(key)
             return inputs.add_read_failure(job, process.clock.now, process.clock.now - request_times[-1])
         assert job not in self._completed_reads, f"{process} reads the same slices again"
         self._completed_reads.add(job)
-        self._failing_reads.discard(key)
         self.read_counts[job.statement, job.slices] += 1
         self._checker.observe_read(process, job)
         parts = (

@@ -46,7 +46,7 @@ class Checker:
         # By round number: the time of the close, and the worst rank of a holder that a correct machine chose.
         self._close_times, self._holder_ranks = {0: 0.0}, Counter()
         # `readers` has the organizations by round number and slices.
-        self.outage_rounds, self.readers = set(), defaultdict(set)
+        self.readers = defaultdict(set)
         # By organization: the slices of updates that it has read.
         self.read_slice_counts = Counter()
 
@@ -185,11 +185,6 @@ class Checker:
         self.read_slice_counts[machine.member] += len(job.slices)
         if machine.is_correct:
             self._simulation.faults.observe_phase(job.statement.round_number, "read")
-
-    def observe_failures(self, view, members):
-        """A closed round in which over a third of the inputs fail has the long timeout for exclusions."""
-        if view.is_closed and len(members.intersection(view.members)) > max(1, len(view.members) // 3):
-            self.outage_rounds.add(view.round.number)
 
     def _find_worst_rank(self, header, holders):
         ranking = [node.node_id for node in self._simulation.rank_nodes(header)]

@@ -118,10 +118,6 @@ class FaultInjector:
             for member, slice_index, end_time, readers in self._losses
         )
 
-    @property
-    def has_permanent_loss(self):
-        return any(end_time == math.inf for _, _, end_time, _ in self._losses)
-
     def _compute_end_time(self, seconds, affects_reads=True):
         if seconds == math.inf or not affects_reads:
             return self._clock.now + seconds

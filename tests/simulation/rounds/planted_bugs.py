@@ -81,11 +81,6 @@ def forget_failed_source(self, job, source, *arguments, record_failure=Scheduler
     job.tried.remove(source)
 
 
-def shorten_timeout(self, *arguments, list_unreadable=inputs.InputTable.list_unreadable):
-    self._exclusion_timeout = inputs.UNREADABLE_SECONDS
-    return list_unreadable(self, *arguments)
-
-
 def accept_any_proof(self, rows=Agreement.rows.func):
     return next((proof.rows for proof in self.forwarded), rows(self))
 
@@ -192,7 +187,7 @@ PLANTED_BUGS = {
     "exclusion_timeout_shortens": create_bug(
         "excludes the readable",
         Scenario(ONE_SLICE, (StoreOutage("open", 0, 22), LoseInput("open", 20, 7, 10))),
-        (inputs.InputTable, "list_unreadable", shorten_timeout),
+        (inputs, "RECOVERY_SECONDS", 0),
     ),
     "peers_are_not_asked": create_bug(
         "no progress",

@@ -1,9 +1,8 @@
 """Runs a scenario: every round must end in bounded time, and every member must get each model.
 
 A run has round 0 and one or two more rounds. The bound is 150 s plus three downloads of all updates on the
-slowest link, and 300 s more for a lost input after an outage of the store. A small seed takes about a second,
-and a 60 MB seed a minute or more, so pytest runs only small ones. If a decided round loses an input that no
-correct machine of a committee has, the members roll it back.
+slowest link. A small seed takes about a second, and a 60 MB seed a minute or more, so pytest runs only small
+ones. If a decided round loses an input that no correct machine of a committee has, the members roll it back.
 
 `coordination`, the Scheduler, ModelRoutes and the ledger's rules are production code. Their drivers, the
 links, holders, relays and members are simulated, and the validators are one chain that never halts. A change
@@ -42,7 +41,6 @@ STEP_SECONDS = 0.1
 # The members roll back a decided round whose input is lost once it has been open for this long.
 ROLLBACK_SECONDS = 30.0
 EVIDENCE_SECONDS = 1.5
-OUTAGE_SECONDS = 300.0
 
 
 class Simulation:
@@ -132,8 +130,8 @@ class Simulation:
                     return True
         return False
 
-    def _advance_time(self, start_time, description, added_seconds=0.0):
-        deadline = start_time + self.scenario.progress_timeout_seconds + added_seconds
+    def _advance_time(self, start_time, description):
+        deadline = start_time + self.scenario.progress_timeout_seconds
         assert self.clock.now < deadline, f"no progress: {description}"
         self.clock.advance_time(STEP_SECONDS)
 
@@ -144,9 +142,8 @@ class Simulation:
             if is_due and self._lacks_decided_input():
                 self.counters["rollbacks for lost inputs"] += 1
                 self.faults.inject_fault(RollBack("decided", 0))
-            has_long_timeout = self.faults.has_permanent_loss and number in self.checker.outage_rounds
             description = f"round {number} stays {'decided' if state.decision else state.round.phase}"
-            self._advance_time(start_time, description, OUTAGE_SECONDS if has_long_timeout else 0.0)
+            self._advance_time(start_time, description)
         self.longest_round_seconds = max(self.longest_round_seconds, self.clock.now - start_time)
 
     def _run_rounds(self):

@@ -186,3 +186,9 @@ def test_decided_round_with_a_lost_input_ends_without_a_rollback():
     )
     simulation = Simulation(scenario, 0).run()
     assert (list(simulation.checker.model_records), simulation.counters["ExclusionRecord"]) == ([0, 2], 1)
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_input_that_is_lost_during_a_short_outage_is_excluded_within_the_bound(is_silent):
+    faults = (LoseInput("open", 0, 7), StoreOutage("open", 0, 22, is_silent))
+    assert list_excluded(certify_round(SMALL, *faults)) == ["member-07"]

@@ -6,7 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.coordination import jobs
-from fedvault.coordination.inputs import DECIDED_INPUT_SECONDS, OUTAGE_SECONDS, UNREADABLE_SECONDS
+from fedvault.coordination.inputs import (
+    DECIDED_INPUT_SECONDS,
+    OUTAGE_SECONDS,
+    RECOVERY_SECONDS,
+    UNREADABLE_SECONDS,
+)
 from fedvault.formats.encoding import Tag
 from tests.support.consortium import get_key
 from tests.support.coordinated_round import Round, find_signature_time
@@ -54,11 +59,17 @@ def test_no_input_is_excluded_while_the_reads_succeed_one_by_one_after_an_outage
     assert current.run(OUTAGE_SECONDS).excluded == ()
 
 
-def test_input_that_stays_lost_after_an_outage_is_excluded_after_the_long_timeout():
+@pytest.mark.parametrize(
+    ("outage_seconds", "expected_seconds"),
+    [(5, 5 + RECOVERY_SECONDS), (200, 200 + RECOVERY_SECONDS), (290, OUTAGE_SECONDS)],
+)
+def test_input_that_stays_lost_after_an_outage_is_excluded_after_the_long_timeout(
+    outage_seconds, expected_seconds
+):
     current = create_round_with_two_liars(5)
-    current.is_unreadable = lambda machine, member: current.now < 5 or member == MEMBER
+    current.is_unreadable = lambda machine, member: current.now < outage_seconds or member == MEMBER
     current.close()
-    assert current.run(OUTAGE_SECONDS) is None
+    assert current.run(expected_seconds) is None
     assert current.run(10).unreadable_members == (MEMBER,)
 
 
