@@ -4,6 +4,8 @@ Anyone who learns a fingerprint during an upload can certify it first, so the or
 not identify the author. The rule uses only facts that such a certificate cannot fake (journal/960).
 """
 
+from msgspec.structs import replace
+
 from fedvault.errors import RefusedError
 from fedvault.formats.state import FingerprintEntry, RoundState
 from fedvault.ledger.authorization import RETRAINING_ADVICE
@@ -18,8 +20,8 @@ def record_use(tables: Tables, fingerprint: bytes, use: FingerprintEntry) -> Non
     """Keep the task's first use of `fingerprint`, or the first one that `is_disclosed`."""
     key = _build_use_key(fingerprint, use.task)
     first = tables.get(key, FingerprintEntry)
-    if first is None or use.is_revoked or (use.is_disclosed and not first.is_disclosed):
-        tables.put(key, use)
+    if first is None or (use.is_disclosed and not first.is_disclosed):
+        tables.put(key, replace(use, is_revoked=False))
 
 
 def check_no_copy(tables: Tables, round_state: RoundState, fingerprint: bytes) -> None:
@@ -29,8 +31,6 @@ def check_no_copy(tables: Tables, round_state: RoundState, fingerprint: bytes) -
         return
     if first.is_disclosed:
         cause = f"became an input of a model; {RETRAINING_ADVICE}"
-    elif first.is_revoked:
-        cause = "was revoked"
     elif first.round_number <= parent.round_number and first.parent != parent.fingerprint:
         cause = "started from another model"
     else:

@@ -52,7 +52,7 @@ def _mark_fingerprint(transition: Transition, revocation: Revocation, *, is_revo
         transition.tables.put(key, replace(usage, is_revoked=is_revoked))
         if transition.config.version > 2:
             # A certificate of an earlier version has not recorded its use.
-            record_use(transition.tables, revocation.fingerprint, replace(usage, is_revoked=is_revoked))
+            record_use(transition.tables, revocation.fingerprint, usage)
 
 
 def _find_current_round(transition: Transition, revocation: Revocation) -> RoundState | None:
