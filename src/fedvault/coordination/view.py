@@ -124,6 +124,6 @@ class RoundView:
         for member in sorted(signatures, key=lambda name: (name != self.machine.organization, name)):
             if (signature := signatures[member]) and self.is_signed_by(member, tag, value, signature):
                 valid.append(MemberSignature(member, signature))
-            if len(valid) == self.threshold + (tag == Tag.EXCLUSION):
+            if len(valid) == self.threshold:
                 return tuple(sorted(valid, key=lambda item: item.member))
         return None

@@ -89,8 +89,6 @@ def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:
         raise RefusedError(f"round {record.round_number} is decided", "round_closed") from error
     if state.decision and transition.config.version < 3:
         raise RefusedError(f"round {record.round_number} is decided", "round_closed")
-    if transition.config.version > 2 and len(record.signatures) <= transition.config.aggregator_threshold:
-        raise RefusedError("an exclusion needs one signature more than the threshold")
     authorization.check_committee(_list_partitions(transition), Tag.EXCLUSION, record.signatures)
     if state.decision:
         transition.end_round(state.round.parent)
