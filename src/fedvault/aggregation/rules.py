@@ -10,8 +10,6 @@ CLIPPING_RULES = ("scaled_clipped_mean", "clipped_mean")
 CLIP_BOUND_RATIO = 2.0
 # No size raises a bound by more than this factor.
 MAX_BOUND_SCALE = 32.0
-# Under "scaled_clipped_mean", a norm above this multiple of its bound has the clip factor 0.
-REJECTION_RATIO = 8.0
 
 
 def compute_multiplier(weight: int, total_weight: int) -> float:
@@ -72,11 +70,7 @@ def compute_clip_factors(
     if sizes is None or rule == "clipped_mean":
         sizes = [1] * len(norms)
     bounds = compute_bounds(norms, sizes)
-    max_ratio = REJECTION_RATIO if rule == "scaled_clipped_mean" else math.inf
-    return [
-        1.0 if norm <= bound else bound / norm if norm <= max_ratio * bound else 0.0
-        for norm, bound in zip(norms, bounds, strict=True)
-    ]
+    return [1.0 if norm <= bound else bound / norm for norm, bound in zip(norms, bounds, strict=True)]
 
 
 def compute_divisor(multipliers: Iterable[float]) -> float:
