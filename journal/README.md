@@ -517,5 +517,14 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [890](890-checks-after-the-first-fixes.md) | Checks after the fixes of entries 695 to 885 | Holds |
 | [891](891-a-reader-after-a-socket-error.md) | A reader after a socket error | Holds |
 | [892](892-a-timeout-of-0-that-was-not-deferred.md) | A timeout of 0 that was not deferred | Holds |
+| [960](960-copies-of-another-members-update.md) | A reader submitted another member's update as its own | Holds |
+| [961](961-skip-checks-and-version-1.md) | `skip_checks` repeated an update of release 0.1 | Holds |
+| [962](962-a-decided-input-is-lost.md) | A round waited without end for a decided input | Holds |
+| [963](963-a-decided-round-without-its-key-or-code.md) | A decided round waited for replaced aggregators, or for a replaced code | Holds |
+| [964](964-simultaneous-near-copies.md) | Two simultaneous submissions saved near copies in two tasks | Holds |
+| [965](965-a-negated-update.md) | A negated update still cancels two correct ones | Holds |
+| [966](966-the-timeout-after-an-outage.md) | A short outage delayed a round with a lost input by 300 s | Holds |
+| [967](967-false-exclusions.md) | No audit can refute an exclusion as `unreadable` | Holds |
+| [968](968-refusals-and-delays-that-stay-open.md) | Refusals and delays of rounds that stay open | Holds |
 | [1020](1020-contradictions-between-the-documents.md) | 28 contradictions between the documents | Holds |
 | [1021](1021-memory-limits-of-release-0-2.md) | The memory limits of release 0.2 | Holds |
