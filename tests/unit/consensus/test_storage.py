@@ -80,6 +80,32 @@ def test_durable_last_batch_that_has_become_zero_is_refused(log, block_entry):
     assert log.load() == [FloorEntry(0, 1)]
 
 
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_zeroed_last_batch_is_refused_after_a_power_loss(log, monkeypatch, is_loaded):
+    """With `is_loaded`, the vote is first sent after a crash between the writes of the two files."""
+    path = log.path.with_name(LAST_VOTE_NAME)
+    durable, sync_data = [path.read_bytes()], os.fdatasync
+
+    def record_sync(descriptor):
+        sync_data(descriptor)
+        if os.path.samestat(os.fstat(descriptor), path.stat()):
+            durable.append(path.read_bytes())
+
+    earlier = log.path.read_bytes()
+    if is_loaded:
+        log.append([create_vote_entry(1)])
+        path.write_bytes(durable[0])
+    monkeypatch.setattr(os, "fdatasync", record_sync)
+    if is_loaded:
+        assert log.load() == [create_vote_entry(1)]
+    else:
+        log.append([create_vote_entry(1)])
+    path.write_bytes(durable[-1])
+    log.path.write_bytes(earlier)
+    with pytest.raises(IntegrityError, match="lacks the vote"):
+        log.load()
+
+
 def test_corruption_of_any_sector_is_refused_and_never_truncated(log, block_entry):
     for batch in ([create_vote_entry(1)], [block_entry], [create_vote_entry(2)]):
         log.append(batch)
@@ -108,7 +134,7 @@ def test_size_stays_bounded_and_compaction_keeps_everything_from_the_floor(log, 
     for view in range(2, view_count):
         log.append([FloorEntry(0, view - 2), create_vote_entry(view)])
     assert log.path.stat().st_size == MIN_FILE_SIZE
-    assert view_count - 6 <= len(sync_calls) < view_count
+    assert 2 * view_count - 8 <= len(sync_calls) < 2 * view_count
     entries = log.load()
     assert FloorEntry(0, view_count - 3) in entries
     assert [entry.vote.view for entry in entries if isinstance(entry, VoteEntry)] == [

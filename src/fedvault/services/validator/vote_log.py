@@ -8,22 +8,21 @@ has its own checksum. That separates the two ways in which a log can be damaged:
 - Anything else is corruption. Votes that were sent may be unreadable, so the whole log is refused.
 
 A last frame that was durable and has since become zero looks like the first case. So a second file gets the
-latest vote once that is durable, and a log that lacks this vote is refused too. The file is never synced:
-after power loss it may have an earlier vote or none, which only skips the check.
+latest vote once that is durable, and a log that lacks this vote is refused too. That file is synced before
+the vote is sent. It has one sector, so power loss leaves either that vote or the previous one.
 """
 
 import os
 import struct
 import zlib
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 
 from fedvault.consensus.log_entries import LogEntry, VoteEntry, compact_entries, get_entry_position, get_floor
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError
 from fedvault.formats.encoding import decode_typed, encode
 from fedvault.formats.sizes import divide_rounding_up
-from fedvault.runtime.files import create_empty_file, find_unused_path, sync_directory, write_file
+from fedvault.runtime.files import find_unused_path, sync_directory, write_file
 
 VOTE_LOG_NAME = "votes.log"
 LAST_VOTE_NAME = "last-vote"
@@ -101,6 +100,12 @@ def _decode_log(data: bytes) -> list[LogEntry]:
     return entries
 
 
+def _write_durably(descriptor: int, data: bytes, offset: int) -> None:
+    if os.pwrite(descriptor, data, offset) != len(data):
+        raise OSError(f"short write at offset {offset}")
+    os.fdatasync(descriptor)
+
+
 class VoteLog:
     """The log in `data_directory`. Every method that writes raises DurabilityError if the write fails."""
 
@@ -132,6 +137,8 @@ class VoteLog:
         self._check_last_vote(entries)
         # Rewriting erases a torn frame, and makes durable a frame that only reached the page cache.
         self._rewrite_file(entries)
+        # The replica sends the loaded votes again, and a crash may have preceded the second file's write.
+        self._record_last_vote(entries)
         return list(self._entries)
 
     def _check_last_vote(self, entries: Sequence[LogEntry]) -> None:
@@ -144,12 +151,18 @@ class VoteLog:
                 raise IntegrityError(f"it lacks the vote at (epoch, view)={position}, which was durable")
 
     def _record_last_vote(self, entries: Sequence[LogEntry]) -> None:
-        if votes := [entry for entry in entries if isinstance(entry, VoteEntry)]:
-            with suppress(OSError), self._last_vote_path.open("r+b", buffering=0) as file:
-                file.write(_encode_frame(encode(votes[-1:]), 0, SECTOR_SIZE))
+        if not (votes := [entry for entry in entries if isinstance(entry, VoteEntry)]):
+            return
+        sector = _encode_frame(encode(votes[-1:]), 0, SECTOR_SIZE)
+        try:
+            with self._last_vote_path.open("r+b", buffering=0) as file:
+                _write_durably(file.fileno(), sector, 0)
+        except OSError as error:
+            self.close()
+            raise DurabilityError(f"cannot write {self._last_vote_path}: {error}") from error
 
     def append(self, entries: Sequence[LogEntry]) -> None:
-        """Make `entries` durable with one fdatasync, or compact the log if they do not fit."""
+        """Make `entries` durable with one fdatasync for each file, or compact the log if they do not fit."""
         if self._descriptor is None:
             raise AssertionError(f"append to {self.path}, which is not open")
         frame = _encode_frame(encode(entries), self._next_sector, self._file_size)
@@ -159,9 +172,7 @@ class VoteLog:
             self._record_last_vote(entries)
             return
         try:
-            if os.pwrite(self._descriptor, frame, offset) != len(frame):
-                raise OSError(f"short write at offset {offset}")
-            os.fdatasync(self._descriptor)
+            _write_durably(self._descriptor, frame, offset)
         except OSError as error:
             self.close()
             raise DurabilityError(f"cannot append to {self.path}: {error}") from error
@@ -180,12 +191,13 @@ class VoteLog:
     def _rewrite_file(self, entries: Sequence[LogEntry]) -> None:
         """Atomically create or replace the log with the `entries` that their floor has not made obsolete."""
         self.close()
-        create_empty_file(self._last_vote_path)
         self._entries = compact_entries(entries)
         payload = encode(self._entries)
         self._next_sector = _count_sectors(len(payload))
         self._file_size = max(MIN_FILE_SIZE, 2 * self._next_sector * SECTOR_SIZE)
         try:
+            if not self._last_vote_path.exists():
+                write_file(self._last_vote_path, _ZERO_SECTOR)
             write_file(self.path, _encode_frame(payload, 0, self._file_size).ljust(self._file_size, b"\0"))
             self._descriptor = os.open(self.path, os.O_WRONLY)
         except OSError as error:
