@@ -54,7 +54,13 @@ async def _fetch_holders(
 ) -> tuple[int, ...]:
     """Return the update's holders at `head`; raise RefusedError if it is erased, or revoked in any round."""
     ledger, member = session.ledger, statement.member
-    entry: BlobEntry = await ledger.run_query(BlobQuery(statement.round_id, member), BlobEntry, head)
+    query = BlobQuery(statement.round_id, member)
+    entry: BlobEntry | None = await ledger.run_query(query, BlobEntry | None, head)
+    if entry is None or entry.fingerprint != statement.fingerprint:
+        raise UnavailableError(
+            f"update {statement.fingerprint.hex()} is not saved: the ledger of epoch {head.state.epoch} "
+            "lacks the certificate that earlier validators committed; submit it again"
+        )
     check_stored(entry)
     for fingerprint in update.fingerprints:
         use = await ledger.run_query(FingerprintQuery(member, fingerprint), FingerprintEntry | None, head)
@@ -77,6 +83,9 @@ async def confirm_saved(
     """Return the certificate of `proof` once the holders have confirmed their shards after the commit.
 
     For a record that an earlier call has committed, `head` is that of a read barrier.
+
+    A quorum with old disks can commit in an epoch that has ended. So if a holder proves a later epoch than
+    the certificate's, the validators of that epoch must have the certificate too.
     """
     record, ledger = proof.record, session.ledger
     assert isinstance(record, UpdateRecord)
@@ -90,15 +99,21 @@ async def confirm_saved(
     while True:
         if head:
             holders = await _fetch_holders(session, head, update, statement)
-        count = await confirm_shards(pool, ledger.head.config, blob, holders, resender.send_shard)
-        if count >= blob.header.code.data_shards:
+        epoch = head.state.epoch if head else proof.anchor.commit.header.epoch
+        count = await confirm_shards(
+            pool, ledger.head.config, blob, holders, resender.send_shard, ledger.verifier
+        )
+        if count < blob.header.code.data_shards:
+            cause = f"{count} holders confirm their shards, expected {blob.header.code.data_shards}"
+        elif ledger.verifier.epoch > epoch:
+            cause = f"its epoch, {epoch}, has ended"
+        else:
             break
-        cause = f"{count} holders confirm their shards, expected {blob.header.code.data_shards}"
         try:
             head = await ledger.read_barrier()
         except RefusedError as error:
             raise UnavailableError(
-                f"the update may have been certified without enough shards: {cause}, and the validators now "
+                f"the update may have been certified without being saved: {cause}, and the validators now "
                 f"refuse {statement.member!r}: {error}"
             ) from error
         set_stage(f"retrying: {describe_blob(blob.header)} is certified, but {cause}", "unavailable")

@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from fedvault.formats.audits import AuditsQuery
 from fedvault.formats.blobs import MAX_SHARD_COUNT, Blob
-from fedvault.formats.blocks import Anchor, MerklePath, RecordProof
+from fedvault.formats.blocks import Anchor, EpochProof, MerklePath, RecordProof
 from fedvault.formats.config import KeyId, Seconds
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
 from fedvault.formats.governance import ConflictQuery, ErasureQuery
@@ -442,13 +442,18 @@ class ListShards(Struct, frozen=True, tag="list_shards"):
     """
 
     blob: Blob
+    epoch: Unsigned | None = None
 
 
 class ShardListing(Struct, frozen=True):
-    """With `is_full`, the node has no shard of the blob, and lacks the capacity for one."""
+    """With `is_full`, the node has no shard of the blob, and lacks the capacity for one.
+
+    `epoch_proof` ends the request's `epoch`, if the node knows a later one.
+    """
 
     indexes: Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_SHARD_COUNT)]
     is_full: bool = False
+    epoch_proof: EpochProof | None = None
 
 
 class ReadShard(Struct, frozen=True, tag="read_shard"):

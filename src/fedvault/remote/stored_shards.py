@@ -9,6 +9,7 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Config, StorageNode
 from fedvault.formats.requests import ListShards, ShardListing
+from fedvault.ledger.proofs import Verifier
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS
 from fedvault.runtime.tasks import start_tasks
@@ -36,8 +37,16 @@ async def _run_calls(
             _, pending = await asyncio.wait(pending, timeout=seconds)
 
 
-async def _list_shards(pool: ConnectionPool, node: StorageNode, blob: Blob) -> ShardListing:
-    return await pool.call(node.endpoint, ListShards(blob), ShardListing, timeout=PROBE_TIMEOUT_SECONDS)
+async def _list_shards(
+    pool: ConnectionPool, node: StorageNode, blob: Blob, verifier: Verifier | None = None
+) -> ShardListing:
+    request = ListShards(blob, verifier.epoch if verifier else None)
+    listing: ShardListing = await pool.call(
+        node.endpoint, request, ShardListing, timeout=PROBE_TIMEOUT_SECONDS
+    )
+    if verifier and listing.epoch_proof:
+        verifier.advance_epochs([listing.epoch_proof])
+    return listing
 
 
 async def find_stored_shards(
@@ -81,17 +90,19 @@ async def confirm_shards(
     blob: Blob,
     holders: Sequence[int],
     send: Callable[[StorageNode, int], Awaitable[object]],
+    verifier: Verifier | None = None,
 ) -> int:
     """Return how many `holders` of a certified blob have their shard, after `send` to each that lacks it.
 
     Repair covers only certified shards, so only an answer after the commit shows that none was lost before.
-    With `data_shards` confirmations, repair restores the shards of the other holders.
+    With `data_shards` confirmations, repair restores the shards of the other holders. `verifier` advances if
+    a holder proves that its epoch has ended.
     """
     confirmed, missing = set[int](), set[int]()
 
     async def confirm_shard(shard_index: int, node: StorageNode) -> None:
         with suppress(FedvaultError):
-            if shard_index not in (await _list_shards(pool, node, blob)).indexes:
+            if shard_index not in (await _list_shards(pool, node, blob, verifier)).indexes:
                 missing.add(shard_index)
                 await send(node, shard_index)
             confirmed.add(shard_index)

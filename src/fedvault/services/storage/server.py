@@ -149,8 +149,8 @@ class StorageServer:
             return await self._uploads.store(call.body)
         peer = await self._identify_peer(call.peer_key, request)
         match request:
-            case ListShards(blob):
-                return self._uploads.list_shards(peer, blob)
+            case ListShards(blob, epoch):
+                return self._uploads.list_shards(peer, blob, epoch)
             case ReadShard():
                 return await self._reads.read_shard(peer, request)
             case storage.ReadForRebuild():

@@ -169,7 +169,7 @@ class Uploads:
         is_cached = node.cache.get(claim.blob, claim.shard_index) is not None
         return is_cached and node.files.get_size(key) == compute_file_size(claim.blob.header)
 
-    def list_shards(self, peer: Identity, blob: Blob) -> ShardListing:
+    def list_shards(self, peer: Identity, blob: Blob, epoch: int | None) -> ShardListing:
         """List the index of each shard of `blob` whose file is durable, and not known to be damaged."""
         node, header = self._node, blob.header
         if not (peer.role == "aggregator" if header.is_model else peer.organization == header.member):
@@ -184,8 +184,10 @@ class Uploads:
         )
         purpose: Purpose = "model" if header.is_model else "update"
         # An upload empties the trash if it needs the space.
+        is_full = not (indexes or node.quota.trash_bytes or node.quota.has_capacity(size, purpose))
+        proofs = node.ledger.verifier.epoch_proofs
         return ShardListing(
-            indexes, not (indexes or node.quota.trash_bytes or node.quota.has_capacity(size, purpose))
+            indexes, is_full, proofs[epoch] if epoch is not None and epoch < len(proofs) else None
         )
 
     async def admit(self, peer: Identity, request: UploadRequest, length: int) -> memoryview:
