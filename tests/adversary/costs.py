@@ -12,8 +12,8 @@ The rows of the table in docs/limits.md consist of:
 - Memory for connections: 64 MiB of messages and one reply more, 256 connections of 0.7 MiB, and 4096 calls of
   10 KiB.
 - Memory for decoding: briefly, 32 times those 64 MiB.
-- Memory for pending records: 32 times 176 MiB: 24 MiB in its own quotas, and 4 MiB of valid records through
-  each other validator.
+- Memory for pending records: 32 times 37 MiB: 24 MiB in its own quotas, 8 MiB of valid records through the
+  other validators together, and 128 KiB more through each.
 - Memory for its blocks: 32 times 6 buffered blocks, and the certificates of 4 messages of the next epoch.
 - Memory for shards: 36 uploads, 32 disk reads and 1 shard that is rebuilt for it.
 - Memory for served stripes: only as an aggregator: 8 replies.
@@ -56,16 +56,17 @@ def compute_disk_costs(largest_header, round_count):
 
 
 def _compute_validator_memory(member_count):
-    # A member's clients and its validator have two quotas each, and each other validator forwards one more.
-    quota_count = 2 * (1 + settings.FORWARDER_QUOTA_FACTOR) + member_count - 2
+    # A member's clients and its validator have two quotas each. The other validators forward the
+    # backlog and one more quota together, and then a share each.
+    quota_bytes = (2 * (1 + settings.FORWARDER_QUOTA_FACTOR) + 1) * settings.MAX_PENDING_BYTES_PER_SENDER
+    share_bytes = settings.MAX_BACKLOG_BYTES // settings.FORWARDER_SHARE_DIVISOR
+    pending_bytes = quota_bytes + settings.MAX_BACKLOG_BYTES + (member_count - 2) * share_bytes
     next_epoch_count = settings.MAX_NEXT_EPOCH_MESSAGES_PER_SENDER
     block_count = divide_rounding_up(2 * settings.VIEW_WINDOW + 1, member_count) + next_epoch_count
     vote_count = next_epoch_count * settings.MAX_CERTIFICATES_PER_MESSAGE * MAX_MEMBER_COUNT
     block_bytes = DECODED_SIZE_FACTOR * block_count * MAX_BLOCK_BYTES
     return {
-        "Memory for pending records": DECODED_SIZE_FACTOR
-        * quota_count
-        * settings.MAX_PENDING_BYTES_PER_SENDER,
+        "Memory for pending records": DECODED_SIZE_FACTOR * pending_bytes,
         "Memory for its blocks": block_bytes + vote_count * DECODED_VOTE_BYTES,
     }
 

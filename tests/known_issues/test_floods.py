@@ -5,16 +5,12 @@ import tracemalloc
 from contextlib import suppress
 from dataclasses import replace
 
-from fedvault.consensus.messages import PendingRecords
-from fedvault.consensus.settings import MAX_PENDING_RECORDS_PER_SENDER
 from fedvault.errors import UnavailableError
 from fedvault.formats.encoding import Struct
 from fedvault.network.limits import Limits
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Server
 from tests.known_issues.support import KnownIssueError, known_issue
-from tests.support.consortium import create_digest
-from tests.support.replica_harness import ReplicaHarness, create_restart
 from tests.unit.network.support import (
     CLIENT,
     CLIENT_KEY,
@@ -32,21 +28,6 @@ MAX_BUFFERED_BYTES = 2 * 2**20
 MAX_HANDSHAKES = 3
 # No connection ends because the process is slow.
 LIMITS = Limits(connect_timeout=600, handshake_timeout=600, dead_peer_timeout=600, ping_interval=200)
-
-
-@known_issue
-def test_other_validators_do_not_multiply_a_members_pending_records():
-    """member-01 gives each other validator a full quota of different valid records, which it forwards."""
-    harness = ReplicaHarness(10)
-    height = harness.commit().header.height
-    for forwarder in range(2, 10):
-        nonces = (create_digest(forwarder, index) for index in range(MAX_PENDING_RECORDS_PER_SENDER))
-        records = tuple(create_restart(harness.ledger, "member-01", nonce) for nonce in nonces)
-        harness.receive(forwarder, PendingRecords(height, records))
-    count = harness.replica.get_gauges()["pending_records"]
-    if count == 8 * MAX_PENDING_RECORDS_PER_SENDER:
-        raise KnownIssueError(f"one member has {count} pending records")
-    assert count <= 2 * MAX_PENDING_RECORDS_PER_SENDER
 
 
 class Names(Struct, tag=1):

@@ -224,6 +224,7 @@ class RecordPool:
         if sender != context.own_key:
             try:
                 quota.check_capacity(record, byte_count, context.now_ms)
+                quota.check_forwarder_share(byte_count, self._quotas.values())
             except UnavailableError as error:
                 if is_submitted:
                     context.effects.append(RecordRefused(digest, error))

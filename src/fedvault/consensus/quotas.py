@@ -1,11 +1,15 @@
 """What one organization's records may take of a validator's memory and CPU time."""
 
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from fedvault.consensus.settings import (
     FORWARDER_QUOTA_FACTOR,
+    FORWARDER_SHARE_DIVISOR,
     INVALID_BYTES_PER_SECOND,
+    MAX_BACKLOG_BYTES,
+    MAX_BACKLOG_RECORDS,
     MAX_INVALID_BYTES,
     MAX_PENDING_BYTES_PER_SENDER,
     MAX_PENDING_RECORDS_PER_SENDER,
@@ -33,6 +37,10 @@ class Sender:
 
 def _get_slot(record: Record) -> object:
     return type(record), get_record_subject(record)
+
+
+def _is_limit_reached(record_count: int, byte_count: int) -> bool:
+    return record_count >= MAX_BACKLOG_RECORDS or byte_count >= MAX_BACKLOG_BYTES
 
 
 class PoolQuota:
@@ -75,6 +83,28 @@ class PoolQuota:
             raise UnavailableError(
                 f"{self.sender.organization} has {MAX_PENDING_VARIANTS} pending variants "
                 f"of this {get_record_kind(record)}"
+            )
+
+    def check_forwarder_share(self, byte_count: int, quotas: Iterable["PoolQuota"]) -> None:
+        """Raise UnavailableError if `byte_count` more bytes exceed a forwarder's share of a full backlog.
+
+        One member can give different records to every validator, and so use each forwarder's quota.
+        """
+        if not (self.sender.is_forwarder and self.sender.is_background) or not _is_limit_reached(
+            FORWARDER_SHARE_DIVISOR * self.record_count,
+            FORWARDER_SHARE_DIVISOR * (self._byte_count + byte_count),
+        ):
+            return
+        others = [
+            item
+            for item in quotas
+            if item is not self and item.sender.is_forwarder and item.sender.is_background
+        ]
+        if _is_limit_reached(
+            sum(item.record_count for item in others), sum(item._byte_count for item in others)
+        ):
+            raise UnavailableError(
+                f"{self.sender.organization} has forwarded its share of the pending records"
             )
 
     def add_record(self, record: Record, byte_count: int) -> None:

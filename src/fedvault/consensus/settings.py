@@ -44,6 +44,11 @@ MAX_INVALID_BYTES = 2**19
 INVALID_BYTES_PER_SECOND = 2**15
 # A forwarder's limits are larger by this factor, so that the records of one submitter do not reach them.
 FORWARDER_QUOTA_FACTOR = 2
+# Once the background records of the other forwarders reach one of these two limits, a forwarder gets only a
+# fraction of it. A block takes far less, and forwarders send their records again at each heartbeat.
+MAX_BACKLOG_RECORDS = 512
+MAX_BACKLOG_BYTES = 4 * 2**20
+FORWARDER_SHARE_DIVISOR = 32
 
 
 @dataclass(frozen=True, slots=True)

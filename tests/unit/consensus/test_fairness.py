@@ -13,7 +13,7 @@ from fedvault.formats.round_records import Revocation, RevocationRecord, UpdateR
 from fedvault.formats.spec import TensorSpec
 from tests.support import governance
 from tests.support.consortium import create_digest, get_key
-from tests.support.replica_harness import ReplicaHarness
+from tests.support.replica_harness import ReplicaHarness, create_restart
 
 FALSE_HEIGHT = 2**40
 
@@ -177,3 +177,18 @@ def test_unchecked_records_are_not_passed_on(harness):
     forwarded = [record for message in harness.get_sent(PendingRecords) for record in message.records]
     assert records[0] in forwarded
     assert forged not in forwarded
+
+
+def forward_restarts(harness, forwarder, member, count):
+    records = tuple(create_restart(harness.ledger, member, create_digest(forwarder, i)) for i in range(count))
+    harness.receive(forwarder, PendingRecords(harness.ledger.head.header.height, records))
+    return harness.replica.get_gauges()["pending_records"]
+
+
+def test_other_validators_do_not_multiply_a_members_pending_records(harness):
+    """member-01 gives each other validator a full quota of different valid records, which it forwards."""
+    limit = settings.MAX_PENDING_RECORDS_PER_SENDER
+    counts = [forward_restarts(harness, forwarder, "member-01", limit) for forwarder in range(2, 10)]
+    share = settings.MAX_BACKLOG_RECORDS // settings.FORWARDER_SHARE_DIVISOR
+    assert counts == [limit, *(2 * limit + index * share for index in range(7))]
+    assert forward_restarts(harness, 1, "member-02", 1) == counts[-1] + 1
