@@ -2,13 +2,16 @@
 
 import shutil
 
+import pytest
+
 from fedvault.home.identity import read_public_file
 from fedvault.local_cluster.creation import list_processes
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import run_cli
 
 
-def test_newcomer_completes_the_quorum_while_a_founder_is_down(create_cluster):
+@pytest.mark.parametrize("is_started_early", [True, False])
+def test_newcomer_completes_the_quorum_while_a_founder_is_down(create_cluster, is_started_early):
     cluster = create_cluster(4, storage_nodes=1, storage={"data_shards": 1, "parity_shards": 1})
     cluster.kill("member-03-validator")
     home = cluster.get_member_home("east")
@@ -16,8 +19,10 @@ def test_newcomer_completes_the_quorum_while_a_founder_is_down(create_cluster):
     run_cli("found", "member", "--home", home, *options, "--base-port", cluster.spare_ports[0])
     shutil.copy(cluster.genesis_path, home)
     cluster.add_processes(*list_processes(read_public_file(home / "public.json"), is_aggregator=False))
-    cluster.start("east-validator", wait=False)
+    if is_started_early:
+        cluster.start("east-validator", wait=False)
     execute_proposal(cluster, "--add", home / "public.json")
+    cluster.start("east-validator")
     cluster.run_round()
 
 
@@ -29,5 +34,9 @@ def test_removal_that_would_halt_the_ledger_is_neither_proposed_nor_approved(cre
     for arguments in (proposal, ("governance", "approve", number)):
         message = cluster.run_cli(*arguments, home="member-01", expected_status=2)["message"]
         assert "it needs 5 of 6 validators" in message and "member-05, member-06 are down" in message
+    key = cluster.run_cli("keys", "create", "validator", home="member-05")["public_key"]
+    arguments = *proposal, "--replace-key", "member-05", "validator", key
+    message = cluster.run_cli(*arguments, home="member-01", expected_status=2)["message"]
+    assert "member-05, member-06 are down" in message
     execute_proposal(cluster, *proposal[4:], "--remove-role", "member-06", "validator")
     cluster.run_round()

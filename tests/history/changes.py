@@ -8,6 +8,7 @@ from fedvault.formats import governance as formats
 from fedvault.formats.config import DEFAULT_TASK, GROUPS
 from fedvault.governance import own_keys, proposals
 from fedvault.governance.incident_drafts import draft_erasures
+from fedvault.ledger.governance import get_open_proposals
 from tests.history.inspection import list_opened_rounds, wait_for_rotation
 from tests.history.lifecycle import FINISHING_TASK
 from tests.history.recovery import RECOVERY_TIMEOUT_SECONDS
@@ -82,13 +83,27 @@ class Changes:
                 if task != DEFAULT_TASK
             ),
         ]
-        proposer, *approvers = self.generator.sample(self.honest_members, len(self.honest_members))
-        status = self._run_as(
-            proposer, proposals.submit_proposal, [*changes, *pinned], "history", accepts_risks=True
-        )
-        while status.state != "executed":
-            status = self._run_as(approvers.pop(), proposals.approve_proposal, status.number)
+        members = self.generator.sample(self.honest_members, len(self.honest_members))
+        try:
+            self._pass_proposal([*changes, *pinned], *members)
+        except RefusedError as error:
+            if "changed the latest model" not in str(error):
+                raise
+            # A new model has outdated a rollback to the latest one. The second draft abandons that model.
+            self._withdraw_proposals(members[0])
+            self._pass_proposal([*changes, *pinned], *members)
         return self.system.read_head()
+
+    def _pass_proposal(self, changes, proposer, *approvers):
+        status = self._run_as(proposer, proposals.submit_proposal, changes, "history", accepts_risks=True)
+        remaining = list(approvers)
+        while status.state != "executed":
+            status = self._run_as(remaining.pop(), proposals.approve_proposal, status.number)
+
+    def _withdraw_proposals(self, proposer):
+        for entry in get_open_proposals(self.system.read_head().state):
+            if entry.approvers[0] == proposer:
+                self._run_as(proposer, proposals.withdraw_proposal, entry.ledger_index)
 
     def _wait_for_rotation(self):
         self.auditor.run(wait_for_rotation(self.auditor.session.ledger), RECOVERY_TIMEOUT_SECONDS)

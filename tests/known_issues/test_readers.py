@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.config import FormerReader
-from fedvault.formats.governance import AddAuditor, AddMember, SetParameters, SetState
+from fedvault.formats.governance import AddAuditor, AddMember, SetParameters, SetRoles
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.repairers import select_repairers
 from tests.known_issues.support import KnownIssueError, known_issue
@@ -69,11 +69,10 @@ def test_validators_alone_cannot_add_a_reader_of_the_trainers_updates():
     scenario.commit_changes(AddAuditor(auditor))
     assert auditor not in scenario.config.auditors
 
-    scenario.commit_changes(
-        *(SetState(item.name, "suspended") for item in trainers), SetParameters(min_updates=5)
-    )
+    removals = (SetRoles(item.name, removed=("trainer",)) for item in trainers)
+    scenario.commit_changes(*removals, SetParameters(min_updates=5))
     scenario.commit_changes(AddAuditor(auditor))
-    scenario.commit_changes(*(SetState(item.name, "active") for item in trainers))
+    scenario.commit_changes(*(SetRoles(item.name, ("trainer",)) for item in trainers))
     if auditor in scenario.config.auditors:
         assert {item.name for item in trainers} <= scenario.config.trainers.keys()
         raise KnownIssueError("the auditor reads the updates of six trainers that did not approve it")

@@ -377,8 +377,14 @@ class AggregatorTolerance(Document, frozen=True, tag="accept_aggregator_toleranc
     failure_count: Unsigned
 
 
+class TaskFinish(Document, frozen=True, tag="accept_task_finish"):
+    """A task that finishes, because a rollback ends the last round of its plan."""
+
+    task: TaskName
+
+
 # As a change, a risk has no effect: it is the worst result that the approvers accept.
-Risk: TypeAlias = Redundancy | Exposure | Restoration | KeyLoss | AggregatorTolerance
+Risk: TypeAlias = Redundancy | Exposure | Restoration | KeyLoss | AggregatorTolerance | TaskFinish
 ConfigChange: TypeAlias = (
     AddMember
     | AddAuditor

@@ -32,7 +32,7 @@ from fedvault.ledger.descriptions import describe_change
 from fedvault.ledger.fitted_thresholds import fit_thresholds, map_thresholds
 from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_open_proposals
 from fedvault.ledger.governance_changes import apply_changes
-from fedvault.ledger.risks import list_restorations
+from fedvault.ledger.risks import list_restorations, list_task_finishes
 from fedvault.remote.keyring import fetch_auditor_access
 from fedvault.remote.ledger_client import Head, LedgerClient
 
@@ -196,6 +196,7 @@ async def submit_proposal(
     confirmed = (await fetch_auditor_access(ledger, head)).confirmed
     history_risks: list[formats.Risk] = [
         *list_restorations(head.state, changes),
+        *list_task_finishes(head.state, result, changes),
         *list_key_losses(head.config, result, confirmed),
     ]
     proposal = _set_changes(
@@ -253,9 +254,12 @@ async def approve_proposal(session: Session, number: int) -> ProposalStatus:
         signature = key.sign(Tag.APPROVAL, session.genesis.consortium_id, status.proposal)
         record = formats.ApprovalRecord(status.proposal, name, signature)
         with _explain_own_exit(name, status.proposal):
-            await ledger.submit_record(record, _is_same_proposal)
-            # The reply may prove another member's approval, so only the status shows that this one counts.
-            status = await get_proposal(ledger, number)
+            proof = await ledger.submit_record(record, _is_same_proposal)
+            # An execution is final, so it needs no read barrier, for which its new validators may be too few.
+            status = await _get_status(ledger, await ledger.wait_for_head(proof.header.height), number)
+            if status.state != "executed":
+                # The reply may prove another member's approval, so only a current status shows this one.
+                status = await get_proposal(ledger, number)
 
 
 async def withdraw_proposal(session: Session, number: int) -> ProposalStatus:

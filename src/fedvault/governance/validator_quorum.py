@@ -29,7 +29,8 @@ async def _wait_for_vote_log(pool: ConnectionPool, endpoint: Endpoint) -> None:
 async def check_validator_quorum(ledger: LedgerClient, head: Head, changes: Sequence[Change]) -> None:
     """Raise InvalidInputError if `changes` leave too few validators that can vote.
 
-    One whose key has never been in the set counts without an answer, because it starts with its first log.
+    A newcomer whose key has never been in the set counts without an answer, because it starts with its first
+    log. A current validator is asked under its current key, because a replaced key gives it no log.
     """
     try:
         config = apply_changes(head.config, head.round_config, changes)
@@ -41,8 +42,11 @@ async def check_validator_quorum(ledger: LedgerClient, head: Head, changes: Sequ
     used_keys = set(ledger.genesis.config.validator_keys).union(
         *(proof.next_validator_keys for proof in ledger.verifier.epoch_proofs)
     )
+    current = head.config.validator_endpoints
     endpoints = {
-        name: item for name, item in config.validator_endpoints.items() if item.public_key in used_keys
+        name: current.get(name, item)
+        for name, item in config.validator_endpoints.items()
+        if name in current or item.public_key in used_keys
     }
     count = len(config.validators)
     tolerated_count = count - compute_quorum(count)

@@ -3,6 +3,8 @@
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config
 from fedvault.formats.governance import ApproveAuditors, Change, CreateTask, Exposure
@@ -52,6 +54,39 @@ def _has_new_reader(config: Config, result: Config) -> bool:
     return bool(has_new_participant or _list_update_credentials(result) - _list_update_credentials(config))
 
 
+def _reinstate_trainers(config: Config) -> Config:
+    """Return `config` with its suspended trainers active, except those with the validator role."""
+    members = tuple(
+        replace(item, state="active")
+        if item.state == "suspended" and "trainer" in item.roles and "validator" not in item.roles
+        else item
+        for item in config.members
+    )
+    return config if members == config.members else replace(config, members=members)
+
+
+def _map_tasks_with_suspended_trainers(
+    config: Config, changes: Sequence[Change]
+) -> dict[str, Collection[str]]:
+    """Return the participants, with the suspended ones, of each task that `changes` give a new reader.
+
+    Otherwise the validators could choose who is asked. A plain reinstatement is no new reader here, so that
+    the suspension of many trainers can always be undone.
+    """
+    if config.version < 3 or (reinstated := _reinstate_trainers(config)) is config:
+        return {}
+    try:
+        result = _reinstate_trainers(apply_changes(config, config, changes))
+    except FedvaultError:
+        return {}
+    return {
+        item.task.name: item.trainers
+        for item in reinstated.list_tasks()
+        if item.trainers.keys() != config.for_task(item.task.name).trainers.keys()
+        and _has_new_reader(item, result.for_task(item.task.name))
+    }
+
+
 def _map_widened_tasks(config: Config, changes: Sequence[Change]) -> dict[str, Collection[str]]:
     """Return the participants of each task whose readers `changes` widen, unless they are the voters.
 
@@ -93,7 +128,7 @@ def count_approvals(config: Config, changes: Sequence[Change], approvers: Sequen
         if isinstance(change, ApproveAuditors)
         and (remaining := config.all_trainers.keys() & change.participants) != config.voters.keys()
     }
-    trainers |= _map_widened_tasks(config, changes)
+    trainers |= _map_widened_tasks(config, changes) | _map_tasks_with_suspended_trainers(config, changes)
     participants = {
         task: _create_tally(approvers, names, -(-2 * len(names) // 3)) for task, names in trainers.items()
     }

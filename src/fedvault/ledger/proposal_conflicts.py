@@ -3,13 +3,15 @@
 An organization's own edits outdate no proposal, or they would be a veto. The rule needs history.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from fedvault.errors import RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import Config
-from fedvault.formats.round_ids import describe_task
+from fedvault.formats.round_ids import build_round_id, describe_task
+from fedvault.formats.state import RoundState, State
 from fedvault.ledger.auditor_access import get_admission_index
 from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.executions import (
@@ -22,6 +24,7 @@ from fedvault.ledger.executions import (
 from fedvault.ledger.fitted_thresholds import fit_thresholds, map_thresholds
 from fedvault.ledger.governance_changes import apply_changes
 from fedvault.ledger.retractions import iterate_revocations
+from fedvault.ledger.risks import check_risks_accepted, list_task_finishes
 from fedvault.ledger.task_changes import list_trainer_weights, map_default_weights
 from fedvault.ledger.transition import Transition
 
@@ -108,6 +111,48 @@ def _iterate_retraction_conflicts(
             yield Conflict(name, entry.ledger_index)
 
 
+def _find_round_at(transition: Transition, state: State, ledger_index: int) -> RoundState:
+    """Return the round of the selected task that was current before the record at `ledger_index`."""
+
+    def get_round(number: int) -> RoundState:
+        return transition.find_round(build_round_id(state.task, number)) or state.round
+
+    def is_unfinished(number: int) -> bool:
+        end_index = get_round(number).end_index
+        return end_index is None or end_index >= ledger_index
+
+    return get_round(bisect_left(range(state.round.number), True, key=is_unfinished))
+
+
+def _list_retracted_rounds(changes: Sequence[formats.Change], task: str) -> list[int]:
+    updates = [change for change in changes if isinstance(change, formats.RevokeUpdate)]
+    headers = [change.blob.header for change in changes if isinstance(change, formats.EraseUpdate)]
+    rounds = [(item.task, item.round_number) for item in updates]
+    rounds += [(item.task, item.round_number) for item in headers]
+    return [number for name, number in rounds if name == task]
+
+
+def _iterate_model_conflicts(
+    transition: Transition, changes: Sequence[formats.Change], draft_index: int
+) -> Iterator[Conflict]:
+    """A rollback abandons new models only if they follow a model or an update that its approvers rejected."""
+    for change in changes:
+        if not isinstance(change, formats.RollBack):
+            continue
+        transition.check_model(build_round_id(change.task, change.round_number), change.fingerprint)
+        state = transition.get_task(change.task)[0]
+        drafted, latest = _find_round_at(transition, state, draft_index), state.round.parent
+        drafted_number = drafted.parent.round_number if drafted.parent else 0
+        retracted = _list_retracted_rounds(changes, change.task)
+        if (
+            latest
+            and drafted_number <= change.round_number < latest.round_number
+            and not any(number > change.round_number for number in retracted)
+        ):
+            name = f"the latest model{describe_task(change.task)}, to model {latest.round_number}"
+            yield Conflict(name, transition.ledger_index - 1)
+
+
 def _iterate_admission_conflicts(
     transition: Transition, changes: Sequence[formats.Change], draft_index: int
 ) -> Iterator[Conflict]:
@@ -131,6 +176,7 @@ def check_no_conflict(transition: Transition, proposal: formats.Proposal, propos
     draft_index = max(min(proposal.draft_index, proposal_index), proposal_index - MAX_DRAFT_AGE_RECORDS)
     for iterate_conflicts in (
         _iterate_retraction_conflicts,
+        _iterate_model_conflicts,
         _iterate_config_conflicts,
         _iterate_admission_conflicts,
     ):
@@ -140,3 +186,7 @@ def check_no_conflict(transition: Transition, proposal: formats.Proposal, propos
                 f"have changed {conflict.name}; if its changes are still needed, propose them again",
                 "conflict",
             )
+    if any(isinstance(change, formats.RollBack) for change in proposal.changes):
+        # The last round can open while the proposal is open, so each approval repeats this check.
+        result = apply_changes(transition.config, transition.round_config, proposal.changes)
+        check_risks_accepted(list_task_finishes(transition.state, result, proposal.changes), proposal.changes)

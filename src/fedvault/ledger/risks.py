@@ -16,7 +16,9 @@ from fedvault.formats.governance import (
     Restoration,
     Risk,
     RollBack,
+    TaskFinish,
 )
+from fedvault.formats.plans import parse_plan
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.state import State
 from fedvault.ledger.config_rules import count_missing_slots
@@ -78,7 +80,7 @@ def list_aggregator_tolerances(config: Config) -> list[AggregatorTolerance]:
 
 def is_risk_within(risk: Risk, bound: Change) -> bool:
     """Return whether `bound` is a risk of the same kind and subject that is at least as large."""
-    if isinstance(risk, Restoration | KeyLoss):
+    if isinstance(risk, Restoration | KeyLoss | TaskFinish):
         return risk == bound
     if isinstance(risk, AggregatorTolerance):
         return (
@@ -134,11 +136,13 @@ def _survives_fewer_losses(risk: Redundancy, bound: Redundancy) -> bool:
 def _list_new_code_risks(previous: Config, config: Config, stored_risks: Sequence[Risk]) -> list[Redundancy]:
     """Return the redundancy of new blobs if it is lower than under `previous`.
 
-    It is omitted if `stored_risks` have it, or state as large a decrease for the previous code.
+    It is omitted if `stored_risks` have it, or state as large a decrease for the previous code. Fewer parity
+    shards always count, because the slots that the previous code lacks can return.
     """
     old, new = (compute_redundancy(item, item.storage.code) for item in (previous, config))
     bounds = (old, *(risk for risk in stored_risks if isinstance(risk, Redundancy) and risk.code == old.code))
-    is_lower = all(_survives_fewer_losses(new, bound) for bound in bounds)
+    has_less_parity = new.code.parity_shards < old.code.parity_shards
+    is_lower = has_less_parity or all(_survives_fewer_losses(new, bound) for bound in bounds)
     return [new] if is_lower and new not in stored_risks else []
 
 
@@ -177,7 +181,25 @@ def list_restorations(state: State, changes: Iterable[Change]) -> list[Restorati
     ]
 
 
+def list_task_finishes(state: State, config: Config, changes: Iterable[Change]) -> list[TaskFinish]:
+    """Return the tasks whose last round a rollback among `changes` ends. `config` is their result."""
+    names = {change.task for change in changes if isinstance(change, RollBack)}
+    return [
+        TaskFinish(task.name)
+        for task in (item.task for item in config.list_tasks())
+        if task.name in names.intersection(state.current_rounds)
+        and task.state != "finished"
+        and (last_round := parse_plan(task.plan).last_round)
+        and state.current_rounds[task.name].number >= last_round
+    ]
+
+
 def describe_risk(risk: Risk) -> str:
+    if isinstance(risk, TaskFinish):
+        return (
+            f"the task {risk.task!r} is finished permanently, because the rollback ends its last round and "
+            "plan.last_round is not raised"
+        )
     if isinstance(risk, KeyLoss):
         return (
             f"the decryption key of {risk.auditor} is replaced while no other auditor has confirmed that it "

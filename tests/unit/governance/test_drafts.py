@@ -166,6 +166,10 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
         formats.AggregatorTolerance("b", 0): [
             "RISK: rounds in the task 'b' stop if 1 of their aggregators fail(s)"
         ],
+        formats.TaskFinish("b"): [
+            "RISK: the task 'b' is finished permanently, because the rollback ends its last round and "
+            "plan.last_round is not raised"
+        ],
         formats.KeyLoss("audit-co"): [
             "RISK: the decryption key of audit-co is replaced while no other auditor has confirmed that it "
             "reads every round, so earlier rounds depend on the old key or on former aggregators"

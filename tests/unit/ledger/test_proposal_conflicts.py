@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import RefusedError
+from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import Code
 from fedvault.formats.config import TaskParticipant
@@ -103,6 +103,65 @@ def test_rollback_does_not_follow_another_that_it_did_not_know(scenario):
     execute_proposal(scenario, rollback)
     scenario.run_round()
     assert_outdated(scenario, duplicate, "lineage")
+
+
+def create_rollback(round_number):
+    return formats.RollBack(round_number, create_digest("model", round_number))
+
+
+@pytest.mark.parametrize("later_round_count", [1, 3])
+def test_rollback_to_the_latest_model_is_outdated_by_a_new_model(scenario, later_round_count):
+    scenario.run_round()
+    approval = open_proposal(scenario, create_rollback(1))
+    for _ in range(later_round_count):
+        scenario.run_round()
+    assert_outdated(scenario, approval, f"latest model, to model {1 + later_round_count}")
+    execute_proposal(scenario, create_rollback(1))
+    assert scenario.state.round.parent.round_number == 1
+
+
+def test_restoration_is_outdated_by_a_new_model(scenario):
+    scenario.run_round()
+    execute_proposal(scenario, create_rollback(0))
+    restoration = formats.Restoration("default", 1, scenario.state.rollbacks[-1].ledger_index)
+    approval = open_proposal(scenario, create_rollback(1), restoration)
+    scenario.run_round()
+    assert_outdated(scenario, approval, "latest model")
+
+
+def test_rollback_also_abandons_the_descendants_of_a_model_that_it_rejects(scenario):
+    scenario.run_round()
+    scenario.run_round()
+    approval = open_proposal(scenario, create_rollback(1))
+    scenario.run_round()
+    scenario.commit(approval)
+    assert scenario.state.round.parent.round_number == 1
+
+
+def test_rollback_also_abandons_the_model_of_a_round_whose_update_it_revokes(scenario):
+    consortium, ledger = scenario.consortium, scenario.ledger
+    scenario.commit(*(consortium.create_update(ledger.head, name) for name in scenario.config.trainers))
+    scenario.commit(consortium.create_close(ledger.head))
+    revocation = formats.RevokeUpdate(1, MEMBER, scenario.state.round.find_update(MEMBER).fingerprint)
+    approval = open_proposal(scenario, revocation, create_rollback(0))
+    scenario.commit(consortium.create_model(ledger.head))
+    scenario.commit(approval)
+    assert scenario.state.round.parent.round_number == 0
+
+
+@pytest.mark.parametrize("is_extended", [False, True])
+def test_rollback_finishes_a_task_only_if_it_accepts_that(scenario, is_extended):
+    execute_proposal(scenario, formats.SetPlan("default", (("last_round", 3),)))
+    scenario.run_round()
+    approval = open_proposal(scenario, create_rollback(0))
+    scenario.run_round()
+    for record in (approval, scenario.create_proposal(create_rollback(0))):
+        scenario.assert_refused(record, InvalidInputError, "does not accept .* finished permanently")
+    extension = formats.SetPlan("default", (("last_round", 6),))
+    execute_proposal(
+        scenario, create_rollback(0), extension if is_extended else formats.TaskFinish("default")
+    )
+    assert scenario.state.is_finished != is_extended
 
 
 def test_annulment_and_revocation_do_not_undo_each_other(scenario):

@@ -51,7 +51,9 @@ def test_smaller_code_ends_the_round_that_lost_nodes_have_halted(scenario, is_cl
         scenario.commit(create_state_record(scenario.consortium, scenario.ledger.head, node_id, "lost"))
     scenario.commit_changes(formats.SetParameters(deadline_seconds=5.0))
     assert scenario.state.round.number == ended.number
-    scenario.commit_changes(formats.SetParameters(code=NARROW_CODE))
+    change = formats.SetParameters(code=NARROW_CODE)
+    scenario.assert_refused(scenario.create_proposal(change), InvalidInputError, r"does not accept .* 2\+1")
+    scenario.commit_changes(change, formats.Redundancy(NARROW_CODE, 0, 1, 1))
     assert_next_round_finishes(scenario, ended)
 
 
@@ -63,8 +65,9 @@ def test_smaller_code_ends_a_decided_round_only_with_a_rollback(scenario):
     ended, change = scenario.state.round, formats.SetParameters(code=NARROW_CODE)
     for node_id in (8, 9):
         scenario.commit(create_state_record(consortium, ledger.head, node_id, "lost"))
-    scenario.assert_refused(scenario.create_proposal(change), RefusedError, "rollback to model 1")
-    scenario.commit_changes(change, formats.RollBack(1, ended.parent.fingerprint))
+    risk = formats.Redundancy(NARROW_CODE, 0, 1, 1)
+    scenario.assert_refused(scenario.create_proposal(change, risk), RefusedError, "rollback to model 1")
+    scenario.commit_changes(change, risk, formats.RollBack(1, ended.parent.fingerprint))
     assert_next_round_finishes(scenario, ended)
 
 

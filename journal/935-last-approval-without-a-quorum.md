@@ -1,0 +1,15 @@
+# 935. The last approval of an admission failed although it executed
+
+**Found by** the model that fixed [702](702-newcomers-halt-the-ledger.md).
+
+**Symptom.** `governance approve` ended in `no_quorum` if the new quorum needed a newcomer that had not started.
+
+**Cause.** It read the result after a read barrier, which needs that quorum.
+
+**Fix.** An execution is final, so a head with the approval suffices to report it.
+
+**Test.** `test_newcomer_completes_the_quorum_while_a_founder_is_down`, without the early start.
+
+**Cost.** One more request for each approval that is not the last.
+
+**Still open.** A member that completes its own exit is refused before it gets a proof, and its error says so. A refusal alone does not show which proposal caused it, so the client does not report success. And a newcomer without a vote log that first starts after its admission looks exactly like one that has voted and lost its disk, so it cannot vote without a quorum of the others ([712](712-homes-without-the-marker-or-a-cache.md)). Both now have expected failures.
