@@ -517,6 +517,16 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [890](890-checks-after-the-first-fixes.md) | Checks after the fixes of entries 695 to 885 | Holds |
 | [891](891-a-reader-after-a-socket-error.md) | A reader after a socket error | Holds |
 | [892](892-a-timeout-of-0-that-was-not-deferred.md) | A timeout of 0 that was not deferred | Holds |
+| [930](930-late-rollback.md) | A late approval of a rollback abandoned correct models | Holds |
+| [931](931-rollback-in-the-last-round.md) | A rollback finished its task without a RISK line | Holds |
+| [932](932-less-parity-while-slots-are-missing.md) | Fewer parity shards needed no RISK line while slots were missing | Holds |
+| [933](933-suspended-trainers-count.md) | Validators added a reader while the trainers were suspended | Holds |
+| [934](934-quorum-check-with-a-replaced-key.md) | A replaced validator key escaped the check of the quorum | Holds |
+| [935](935-last-approval-without-a-quorum.md) | The last approval of an admission failed although it executed | Holds |
+| [936](936-durable-last-vote.md) | A vote was forgotten after a power loss and a zeroed batch | Holds |
+| [937](937-holders-prove-a-later-epoch.md) | A restored quorum reported an update as saved | Holds |
+| [938](938-forwarded-records.md) | One member filled every forwarder's quota | Holds |
+| [939](939-what-no-recovery-or-verifier-can-know.md) | What no recovery or verifier can know | Holds |
 | [960](960-copies-of-another-members-update.md) | A reader submitted another member's update as its own | Holds |
 | [961](961-skip-checks-and-version-1.md) | `skip_checks` repeated an update of release 0.1 | Holds |
 | [962](962-a-decided-input-is-lost.md) | A round waited without end for a decided input | Holds |

@@ -102,6 +102,13 @@ PLANTED_BUGS = {
         (context.ReplicaContext, "send_after_log", context.ReplicaContext.send),
     ),
     "no_restart_rule": ("conflicting votes", filter_loaded_log(lambda entries: entries or ()), NO_PROBES),
+    # Without the last patch, the first committed restart record of a key hides `no_restart_rule`.
+    "lost_log_counts_as_empty": (
+        "conflicting votes",
+        filter_loaded_log(lambda entries: entries or ()),
+        NO_PROBES,
+        (RestartProtocol, "_has_started_before", lambda self: False),
+    ),
     "votes_without_catching_up": ("promise 9", NO_PROBES),
     "logged_votes_forgotten": ("conflicting votes", drop_logged_entries(VoteEntry)),
     "logged_blocks_forgotten": ("no progress", drop_logged_entries(BlockEntry)),

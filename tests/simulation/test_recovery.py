@@ -46,6 +46,23 @@ def test_recovery_resumes_if_the_only_remaining_log_has_seen_votes_without_their
     wait_for_commit(simulation, simulation.nodes)
 
 
+def test_recovery_abandons_blocks_that_only_a_vote_log_proves_once_that_log_is_deleted():
+    simulation = Simulation(Scenario(4, 20_000, (Partition(1000, (2,)),)), 0)
+    *wiped, lagging, survivor = simulation.nodes
+    simulation.advance_time(1000)
+    simulation.wait_until(lambda: survivor.height > lagging.height + 8, "the partition loses no block")
+    lose_blocks(simulation, wiped)
+    lagging.log, lagging.offline_members = None, frozenset()
+    survivor.damage_disk("corrupt_ledger")
+    for node in simulation.nodes:
+        node.start()
+    simulation.advance_time(simulation.now_ms + 20_000)
+    assert not any(node.is_ready for node in simulation.nodes)
+    stop_nodes(simulation.nodes)
+    survivor.log, survivor.offline_members = None, frozenset()
+    wait_for_commit(simulation, simulation.nodes)
+
+
 def test_recovery_without_any_block_or_log_starts_no_chain():
     simulation = Simulation(Scenario(4, 20_000), 0)
     simulation.advance_time(1000)
