@@ -1,6 +1,7 @@
 """Known issues of validators that have lost their disks, or have old ones."""
 
 import asyncio
+import sqlite3
 from contextlib import closing, suppress
 
 from fedvault.formats.blocks import Header
@@ -13,7 +14,6 @@ from tests.simulation.scenario import Partition, Scenario, ValidatorChange
 from tests.simulation.simulation import Simulation, use_hash_signatures
 from tests.support.grown_consortium import LATER, RESTORED, grow_consortium, restore_disks
 from tests.support.validator_cluster import run_scenario
-from tests.unit.consensus.test_database_faults import execute_sql
 
 
 @known_issue
@@ -73,6 +73,7 @@ def test_running_validator_detects_a_lost_write(tmp_path):
     with closing(LedgerDatabase(tmp_path / "ledger.sqlite")) as database, suppress(CorruptDatabaseError):
         database.verify_history()
         database.append([], {b"key": b"value"}, [], b"1")
-        execute_sql(database.path, "DELETE FROM history")
+        with closing(sqlite3.connect(database.path, isolation_level=None)) as connection:
+            connection.execute("DELETE FROM history")
         if database.read_value(b"key") is None:
             raise KnownIssueError("a row that the disk has lost reads as absent")
