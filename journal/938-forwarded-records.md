@@ -12,4 +12,4 @@
 
 **Cost.** During such a backlog, a record can wait until the validator that got it leads. The calculated bound falls from 5.91 to 1.23 GB.
 
-**Still open, without an attempt in code.** A smaller limit on requests would bound the memory for decoding, but one that refuses a correct consensus message halts the ledger, and the largest of those is not established. Before a first handshake, a server cannot tell a member's socket from an outsider's.
+**Still open, without an attempt in code.** A smaller limit on requests would bound the memory for decoding, but one that refuses a correct consensus message halts the ledger, and the largest of those is not established.

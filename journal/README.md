@@ -527,6 +527,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [937](937-holders-prove-a-later-epoch.md) | A restored quorum reported an update as saved | Holds |
 | [938](938-forwarded-records.md) | One member filled every forwarder's quota | Holds |
 | [939](939-what-no-recovery-or-verifier-can-know.md) | What no recovery or verifier can know | Holds |
+| [940](940-handshakes-from-known-addresses.md) | Idle connections displaced the members' handshakes | Holds |
 | [960](960-copies-of-another-members-update.md) | A reader submitted another member's update as its own | Holds |
 | [961](961-skip-checks-and-version-1.md) | `skip_checks` repeated an update of release 0.1 | Holds |
 | [962](962-a-decided-input-is-lost.md) | A round waited without end for a decided input | Holds |

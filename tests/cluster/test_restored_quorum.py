@@ -33,6 +33,10 @@ def test_update_is_not_saved_in_an_epoch_whose_end_a_holder_knows(create_cluster
     cluster.start(*names)
     client = cluster.get_client(RESTORED[0])
     verifier = client.session.ledger.verifier
-    with defer_timeouts(lambda stages: verifier.epoch == 1), pytest.raises(UnavailableError) as caught:
-        client.submit_update(update, 1, timeout=10)
+
+    def is_waiting_for_later_validators(stages):
+        return verifier.epoch == 1 and "waiting for a quorum" in stages[-1]
+
+    with defer_timeouts(is_waiting_for_later_validators), pytest.raises(UnavailableError) as caught:
+        client.submit_update(update, 1, timeout=1)
     assert caught.value.code == "no_quorum"

@@ -90,6 +90,7 @@ class Limits:
     # another peer's can lock a peer out.
     max_connections: int = 16384
     max_connections_per_organization: int = 256
+    # This applies once to the addresses from which a key last connected, and once to all others.
     max_handshakes: int = 512
     max_refused_connections: int = 32
     # A refused connection stays open, unparsed, for this long: an immediate close could reset it before

@@ -96,10 +96,12 @@ class Server:
         self._resolver = resolver or Resolver(limits=limits)
         self._listeners: list[socket.socket] = []
         self._lookup_task: asyncio.Task[None] | None = None
-        # Each connection is in exactly one of these sets. The first two are grouped by source address, and
-        # the third by organization.
-        self._handshaking, self._refused = ConnectionGroups(), ConnectionGroups()
-        self._admitted = ConnectionGroups()
+        # Each connection is in exactly one of these sets. The first three are grouped by source address, and
+        # the last by organization. The handshakes from `_known_sources` have their own set and limit.
+        self._handshaking, self._reconnecting = ConnectionGroups(), ConnectionGroups()
+        self._refused, self._admitted = ConnectionGroups(), ConnectionGroups()
+        # By key: the source address of its latest admitted connection.
+        self._known_sources: dict[bytes, bytes] = {}
         self._usages: dict[str, OrganizationUsage] = {}
         # The admitted connections that a data connection may join, by session id.
         self.sessions: dict[bytes, ServerConnection] = {}
@@ -111,7 +113,7 @@ class Server:
 
     @property
     def connection_count(self) -> int:
-        return len(self._handshaking) + len(self._refused) + len(self._admitted)
+        return len(self._handshaking) + len(self._reconnecting) + len(self._refused) + len(self._admitted)
 
     def get_usage(self, organization: str) -> OrganizationUsage:
         return self._usages.setdefault(organization, OrganizationUsage(organization))
@@ -152,7 +154,7 @@ class Server:
         while self._listeners:
             with self._listeners.pop() as listener:
                 asyncio.get_running_loop().remove_reader(listener.fileno())
-        for connection in (*self._handshaking, *self._refused, *self._admitted):
+        for connection in (*self._handshaking, *self._reconnecting, *self._refused, *self._admitted):
             connection.flush()
             connection.close(UnavailableError("the server is closing"))
         if self.tasks:
@@ -186,12 +188,19 @@ class Server:
                 stream.close()
                 raise
             connection.attach_socket(stream)
-            _add_unauthorized_connection(self._handshaking, connection, self.limits.max_handshakes)
+            is_known = connection.source in self._known_sources.values()
+            handshakes = self._reconnecting if is_known else self._handshaking
+            _add_unauthorized_connection(handshakes, connection, self.limits.max_handshakes)
+
+    def _end_handshake(self, connection: ServerConnection) -> None:
+        self._handshaking.discard(connection)
+        self._reconnecting.discard(connection)
 
     def admit_connection(self, connection: ServerConnection) -> None:
         """Count `connection` against the limits of the organization that its `usage` names."""
         usage = connection.usage
-        self._handshaking.discard(connection)
+        self._end_handshake(connection)
+        self._known_sources[connection.peer_key] = connection.source
         self.sessions[connection.session_id] = connection
         self._admitted.add(connection, usage.organization)
         usage.connections.add(connection, connection.peer_key)
@@ -202,11 +211,12 @@ class Server:
 
     def add_refused_connection(self, connection: ServerConnection) -> None:
         """Count `connection`, whose handshake has ended, among those that were never admitted."""
-        self._handshaking.discard(connection)
+        self._end_handshake(connection)
         _add_unauthorized_connection(self._refused, connection, self.limits.max_refused_connections)
 
     def remove_connection(self, connection: ServerConnection) -> None:
-        for connections in (self._handshaking, self._refused, self._admitted, connection.usage.connections):
+        self._end_handshake(connection)
+        for connections in (self._refused, self._admitted, connection.usage.connections):
             connections.discard(connection)
         connection.usage.data_connections.pop(connection, None)
         self.sessions.pop(connection.session_id, None)

@@ -365,6 +365,9 @@ class LedgerClient:
                         f"{known.height}, which was verified earlier; see Runbooks in docs/operations.md"
                     )
                 await asyncio.sleep(RETRY_SECONDS)
+            elif len(headers) == quorum and shared.head.state.epoch < self.verifier.epoch:
+                # This quorum is of an epoch that has ended, and would answer again at once.
+                await asyncio.sleep(RETRY_SECONDS)
 
     async def find_confirmed_head(self, timeout: float = CONFIRMATION_SECONDS) -> Head | None:
         """Return the head after a read barrier, or None if no quorum confirms one within `timeout` seconds.

@@ -147,6 +147,24 @@ async def test_reconnecting_does_not_free_the_calls_that_are_still_ending():
 
 
 @run_async
+async def test_idle_sockets_from_many_addresses_displace_no_handshake_from_a_known_address():
+    limits = Limits(connect_timeout=600, handshake_timeout=600, max_handshakes=3)
+    async with (
+        start_pair(limits=limits, client_limits=limits) as (pool, endpoint, server),
+        Relay(endpoint.address) as relay,
+    ):
+        assert await pool.call(endpoint, Echo(b"a"), bytes) == b"a"
+        relay.budgets["reply"] = 0
+        call = asyncio.create_task(pool.call(relay.endpoint, Echo(b"b"), bytes))
+        await wait_until(lambda: server.connection_count == 2)
+        hosts = [f"127.0.0.{index}" for index in range(2, 12)]
+        streams = [await open_stream(endpoint.address, local_addr=(host, 0)) for host in hosts]
+        assert await streams[6][0].read() == b""
+        relay.budgets["reply"] = 1 << 60
+        assert await call == b"b"
+
+
+@run_async
 async def test_idle_sockets_from_one_address_displace_no_handshake_from_another():
     async with (
         start_pair(limits=Limits(max_handshakes=3)) as (pool, endpoint, server),
