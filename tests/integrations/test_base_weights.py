@@ -1,5 +1,8 @@
 """Every frozen parameter comes from the pinned checkpoint, however Transformers converts it on loading."""
 
+import itertools
+from functools import partial
+
 import pytest
 
 torch = pytest.importorskip("torch")
@@ -7,6 +10,7 @@ peft = pytest.importorskip("peft")
 transformers = pytest.importorskip("transformers")
 
 from fedvault import InvalidInputError  # noqa: E402
+from fedvault.adapters import base_weights  # noqa: E402
 from fedvault.adapters.base_weights import check_base_model  # noqa: E402
 from fedvault.adapters.reader import create_spec  # noqa: E402
 from fedvault.cli.model_options import load_pinned_model  # noqa: E402
@@ -48,6 +52,21 @@ def test_change_of_each_frozen_parameter_is_refused(tmp_path, class_name):
     model, spec = pin_model(tmp_path, base, target_modules=["q_proj"])
     for parameter in parameters:
         original, parameter.data = parameter.data, parameter.data + 0.5
+        with pytest.raises(InvalidInputError, match="differs from the pinned checkpoint"):
+            check_base_model(model, spec)
+        parameter.data = original
+    check_base_model(model, spec)
+
+
+@pytest.mark.parametrize("initializer", [True, "pissa"])
+def test_change_of_the_last_element_of_each_frozen_parameter_is_refused(tmp_path, monkeypatch, initializer):
+    monkeypatch.setattr(base_weights, "_CHUNK_ELEMENT_COUNT", 100)
+    base = save_base(tmp_path, "LlamaForCausalLM", DECODER)
+    parameters = list(base.parameters())
+    model, spec = pin_model(tmp_path, base, target_modules=["up_proj"], init_lora_weights=initializer)
+    for parameter in parameters:
+        original, parameter.data = parameter.data, parameter.data.clone()
+        parameter.data.view(-1)[-1] += 0.5
         with pytest.raises(InvalidInputError, match="differs from the pinned checkpoint"):
             check_base_model(model, spec)
         parameter.data = original
@@ -143,9 +162,7 @@ def test_running_statistics_that_training_changes_are_refused(tmp_path):
 def test_float32_base_with_merged_pissa_training_is_refused(tmp_path):
     base = save_base(tmp_path, "LlamaForCausalLM", DECODER)
     model, spec = pin_model(tmp_path, base, init_lora_weights="pissa", target_modules=["q_proj"])
-    for parameter in model.parameters():
-        if parameter.requires_grad:
-            parameter.data += 1e-3
+    add_to_adapter(model, 1e-3)
     with pytest.raises(InvalidInputError, match="nor merge an adapter"):
         check_base_model(peft.PeftModel.from_pretrained(model.merge_and_unload(), tmp_path / "model-0"), spec)
 
@@ -154,3 +171,100 @@ def test_pissa_model_that_is_widened_after_its_load_is_accepted(tmp_path):
     base = save_base(tmp_path, "LlamaForCausalLM", DECODER).bfloat16()
     model, spec = pin_model(tmp_path, base, init_lora_weights="pissa", target_modules=["q_proj"])
     check_base_model(model.float(), spec)
+
+
+@pytest.mark.parametrize("initializer", ["pissa", "olora"])
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
+def test_16_bit_base_with_a_small_merged_adapter_is_refused(tmp_path, initializer, dtype):
+    base = save_base(tmp_path, "LlamaForCausalLM", DECODER).to(dtype)
+    model, spec = pin_model(tmp_path, base, init_lora_weights=initializer, target_modules=["q_proj"])
+    check_base_model(model, spec)
+    add_to_adapter(model, 1e-3)
+    with pytest.raises(InvalidInputError, match="nor merge an adapter"):
+        check_base_model(peft.PeftModel.from_pretrained(model.merge_and_unload(), tmp_path / "model-0"), spec)
+
+
+@pytest.mark.parametrize("initializer", ["pissa", "olora"])
+@pytest.mark.parametrize(
+    "dtypes", list(itertools.product([torch.float32, torch.bfloat16, torch.float16], repeat=2)), ids=str
+)
+@pytest.mark.parametrize("is_widened", [False, True])
+def test_rewritten_base_is_accepted_after_any_conversion(tmp_path, initializer, dtypes, is_widened):
+    load_dtype, training_dtype = dtypes
+    base = save_base(tmp_path, "LlamaForCausalLM", DECODER).to(load_dtype)
+    if is_widened:
+        base.float()
+    model, spec = pin_model(tmp_path, base, init_lora_weights=initializer, target_modules="all-linear")
+    check_base_model(model.to(training_dtype), spec)
+
+
+def add_to_adapter(model, value):
+    for parameter in model.parameters():
+        if parameter.requires_grad:
+            parameter.data += value
+
+
+QUANTIZATIONS = {
+    "int8": {"load_in_8bit": True},
+    "fp4": {"load_in_4bit": True},
+    "nested_nf4": {"load_in_4bit": True, "bnb_4bit_quant_type": "nf4", "bnb_4bit_use_double_quant": True},
+    "float_storage": {"load_in_4bit": True, "bnb_4bit_quant_storage": torch.bfloat16},
+}
+
+
+def load_quantized_base(directory, quantization, dtype, is_stored_quantized=False):
+    pytest.importorskip("bitsandbytes")
+    save_base(
+        directory, "LlamaForCausalLM", DECODER | {"hidden_size": 64, "intermediate_size": 128, "head_dim": 32}
+    )
+    config = transformers.BitsAndBytesConfig(**QUANTIZATIONS[quantization])
+    load_model = partial(transformers.AutoModelForCausalLM.from_pretrained, dtype=dtype, device_map="cpu")
+    base = load_model(directory / "base", quantization_config=config)
+    if not is_stored_quantized:
+        return base
+    base.save_pretrained(directory / "quantized")
+    return load_model(directory / "quantized")
+
+
+@pytest.mark.filterwarnings("ignore:Merge lora module", "ignore:MatMul8bitLt")
+@pytest.mark.parametrize("is_stored_quantized", [False, True])
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("quantization", QUANTIZATIONS)
+def test_quantized_base_is_accepted_until_an_adapter_is_merged(
+    tmp_path, quantization, dtype, is_stored_quantized
+):
+    base = load_quantized_base(tmp_path, quantization, dtype, is_stored_quantized)
+    model, spec = pin_model(tmp_path, base, target_modules=["q_proj"])
+    check_base_model(model, spec)
+    model.train()(torch.arange(8)[None], labels=torch.arange(8)[None]).loss.backward()
+    check_base_model(model, spec)
+    add_to_adapter(model, 2e-3)
+    merged = peft.PeftModel.from_pretrained(model.merge_and_unload(), tmp_path / "model-0")
+    with pytest.raises(InvalidInputError, match=r"q_proj\.weight differs from the pinned checkpoint"):
+        check_base_model(merged, spec, allow_unchecked_model=True)
+
+
+@pytest.mark.parametrize("quantization", ["fp4", "nested_nf4"])
+def test_4_bit_base_is_accepted_after_an_inference(tmp_path, quantization):
+    """Some CPUs then convert the weights to another layout."""
+    base = load_quantized_base(tmp_path, quantization, torch.float32)
+    model, spec = pin_model(tmp_path, base, target_modules=["q_proj"])
+    with torch.no_grad():
+        model.eval()(torch.arange(8)[None])
+    check_base_model(model, spec)
+
+
+@pytest.mark.parametrize("is_buffer", [False, True])
+def test_unknown_quantization_is_refused_by_default(tmp_path, is_buffer):
+    base = save_base(tmp_path, "LlamaForCausalLM", DECODER)
+    model, spec = pin_model(tmp_path, base, target_modules=["q_proj"])
+    layer = base.model.layers[0].mlp.down_proj
+    codes = torch.zeros_like(layer.weight, dtype=torch.int8)
+    if is_buffer:
+        del layer.weight
+        layer.register_buffer("qweight", codes)
+    else:
+        layer.weight = torch.nn.Parameter(codes, requires_grad=False)
+    with pytest.raises(InvalidInputError, match=r"1 quantized base weights.*allow_unchecked_model"):
+        check_base_model(model, spec)
+    check_base_model(model, spec, allow_unchecked_model=True)

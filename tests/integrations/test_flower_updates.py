@@ -10,6 +10,7 @@ import torch
 from flwr.client import NumPyClient
 from peft import LoraConfig, get_peft_model, get_peft_model_state_dict, set_peft_model_state_dict
 from safetensors.numpy import load_file
+from torch.optim.optimizer import register_optimizer_step_post_hook
 from transformers import LlamaConfig, LlamaForCausalLM
 
 from fedvault import InvalidInputError
@@ -105,6 +106,19 @@ def test_client_that_loads_only_the_first_parameters_is_refused(cluster):
     assert_refused(
         cluster, TrainingClient(load_count=1), "differs from the received one", accepted_round_count=1
     )
+
+
+def test_optimizer_hook_that_restores_local_weights_is_refused(cluster):
+    flower_client = TrainingClient()
+    with register_optimizer_step_post_hook(training.create_restoring_hook(flower_client.model)):
+        assert_refused(cluster, flower_client, "restore_weights changes the adapter")
+        run_rounds(cluster, flower_client, 1, allow_unchecked_model=True)
+
+
+def test_client_that_also_trains_a_base_weight_is_refused(cluster):
+    flower_client = TrainingClient()
+    flower_client.model.lm_head.requires_grad_(True)
+    assert_refused(cluster, flower_client, r"training has changed .*, which is not in the adapter")
 
 
 def test_client_is_called_once_per_round(cluster):

@@ -1,6 +1,8 @@
 """FedvaultCallback signs only updates that started from the round's parent and were trained for the round."""
 
 import json
+from contextlib import nullcontext
+from types import SimpleNamespace
 
 import pytest
 
@@ -8,6 +10,7 @@ pytest.importorskip("peft")
 
 import numpy as np
 import torch
+from torch.optim.optimizer import register_optimizer_step_post_hook
 from transformers import Trainer, TrainerCallback, TrainingArguments
 
 from fedvault import InvalidInputError
@@ -44,7 +47,15 @@ class Member:
         self.output_directory = output_directory
         self.first_round = self.client.get_model().next_round
 
-    def create_trainer(self, *, steps_per_round=None, create_optimizer=None, callbacks=(), **arguments):
+    def create_trainer(
+        self,
+        *,
+        steps_per_round=None,
+        create_optimizer=None,
+        callbacks=(),
+        allow_unchecked_model=False,
+        **arguments,
+    ):
         defaults = {"per_device_train_batch_size": 2, "learning_rate": LEARNING_RATE, "num_train_epochs": 2}
         defaults |= {"lr_scheduler_type": "constant", "save_strategy": "no", "disable_tqdm": True}
         model, dataset = training.load_tiny_model(), training.create_tiny_dataset()
@@ -55,7 +66,12 @@ class Member:
             eval_dataset=dataset,
             optimizers=(create_optimizer and create_optimizer(get_trainable_parameters(model)), None),
             callbacks=[
-                FedvaultCallback(self.home, steps_per_round=steps_per_round, timeout=TIMEOUT),
+                FedvaultCallback(
+                    self.home,
+                    steps_per_round=steps_per_round,
+                    allow_unchecked_model=allow_unchecked_model,
+                    timeout=TIMEOUT,
+                ),
                 *callbacks,
             ],
         )
@@ -149,9 +165,24 @@ class LazyLookaheadAdam(LookaheadAdam):
         return vars(self).setdefault("slow_weights", {}).setdefault(parameter, parameter.detach().clone())
 
 
+def create_closure_lookahead(parameters):
+    copies = {parameter: parameter.detach().clone() for parameter in parameters}
+    optimizer = LookaheadAdam(parameters)
+    optimizer.get_slow_weights = lambda parameter: copies[parameter]
+    return optimizer
+
+
+def create_nested_lookahead(parameters):
+    optimizer = LookaheadAdam(parameters)
+    optimizer.average = SimpleNamespace(weights=[parameter.detach().clone() for parameter in parameters])
+    return optimizer
+
+
 @pytest.mark.parametrize(
     ("create_optimizer", "message"),
     [
+        (create_closure_lookahead, "Adam.get_slow_weights has tensors"),
+        (create_nested_lookahead, "Adam.average has tensors"),
         (MasterWeightAdam, "other tensors than the adapter"),
         (AttributeLookaheadAdam, "Adam.get_slow_weights has tensors"),
         (LazyLookaheadAdam, "Adam.slow_weights has tensors"),
@@ -226,6 +257,44 @@ def test_callback_that_restores_local_weights_is_refused(member, step, message):
     with pytest.raises(InvalidInputError, match=message):
         member.create_trainer(callbacks=[RestoreCallback()]).train()
     member.assert_trained_rounds(0)
+
+
+@pytest.mark.parametrize("location", ["pre_hook", "post_hook", "global_hook", "callback"])
+def test_gradual_restoration_of_local_weights_is_refused(member, location):
+    trainer = member.create_trainer(create_optimizer=torch.optim.Adam)
+    restore_weights = training.create_restoring_hook(trainer.model)
+
+    class RestoreCallback(TrainerCallback):
+        def on_step_end(self, *arguments, **options):
+            restore_weights()
+
+    register_hook = {
+        "pre_hook": trainer.optimizer.register_step_pre_hook,
+        "post_hook": trainer.optimizer.register_step_post_hook,
+        "global_hook": register_optimizer_step_post_hook,
+        "callback": lambda _: nullcontext(trainer.add_callback(RestoreCallback())),
+    }[location]
+    message = "changed outside the optimizer" if location == "callback" else "restore_weights changes"
+    with register_hook(restore_weights), pytest.raises(InvalidInputError, match=message):
+        trainer.train()
+    member.assert_trained_rounds(0)
+
+
+@pytest.mark.parametrize("changes_weights", [False, True])
+def test_hook_is_accepted_if_it_only_reads_the_weights_or_is_allowed(member, changes_weights):
+    trainer = member.create_trainer(
+        create_optimizer=lambda items: torch.optim.Adam(items, LEARNING_RATE),
+        allow_unchecked_model=changes_weights,
+    )
+    averages = {item: item.detach().clone() for item in get_trainable_parameters(trainer.model)}
+
+    def update_averages(*arguments):
+        for parameter, average in averages.items():
+            average.lerp_(parameter.detach().mul_(1 - 1e-5 * changes_weights), 0.1)
+
+    trainer.optimizer.register_step_post_hook(update_averages)
+    trainer.train()
+    member.assert_trained_rounds(2)
 
 
 def activate_second_adapter(model, active_adapters):

@@ -119,3 +119,14 @@ def run_responding_peers(cluster):
         finally:
             stopped.set()
             future.result()
+
+
+def create_restoring_hook(model):
+    """Return a function that moves the trainable parameters a tenth of the way to their present values."""
+    copies = {item: item.detach().clone() for item in model.parameters() if item.requires_grad}
+
+    def restore_weights(*arguments):
+        for parameter, values in copies.items():
+            parameter.detach().lerp_(values, 0.1)
+
+    return restore_weights

@@ -21,6 +21,7 @@ DIGEST_FIELD = "base_model_digest"
 _WEIGHTS_FILE = "model.safetensors"
 _INDEX_FILE = "model.safetensors.index.json"
 _READ_BYTES = 16 << 20
+_MAX_THREAD_COUNT = 8
 
 
 class _Index(msgspec.Struct):
@@ -38,7 +39,8 @@ class CheckpointTensor:
     end: int
 
     def compute_hash(self) -> bytes:
-        hasher = blake3(max_threads=blake3.AUTO)
+        # blake3.AUTO uses a global pool, whose threads a forked child lacks and waits for without end.
+        hasher = blake3(max_threads=min(os.cpu_count() or 1, _MAX_THREAD_COUNT))
         with prefix_errors(self.path), self.path.open("rb") as file:
             for offset in range(self.start, self.end, _READ_BYTES):
                 hasher.update(os.pread(file.fileno(), min(_READ_BYTES, self.end - offset), offset))

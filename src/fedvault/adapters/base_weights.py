@@ -1,6 +1,8 @@
 """Checks that a live PeftModel has the base model that the spec pins or names."""
 
+import copy
 import json
+import math
 import os
 import re
 from collections.abc import Iterator
@@ -17,11 +19,13 @@ from transformers.core_model_loading import revert_weight_conversion
 
 from fedvault.adapters import base_model as checkpoints
 from fedvault.adapters.names import normalize_name
+from fedvault.adapters.quantized_weights import has_checkpoint_values, is_bitsandbytes_weight
 from fedvault.adapters.rewritten_weights import Rewrite, find_rewrite
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 
-_COMPARED_ROW_COUNT = 16
+# This bounds the memory of a comparison.
+_CHUNK_ELEMENT_COUNT = 2**22
 # The tolerances cover rounding to bfloat16 after float16, and float16's subnormal values.
 _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE = 2**-7, 2**-23
 _FLOAT_CODES = ("F16", "BF16", "F32", "F64")
@@ -37,15 +41,17 @@ STATISTICS_ADVICE = (
 
 @dataclass(frozen=True)
 class _BaseParameter:
-    """A parameter outside the adapter. `values` has its first rows, or is None if loading changes them.
+    """A parameter outside the adapter. `values` has this rank's rows, or is None if they are not loaded.
 
     Tied parameters have the same `identifier`. `rewrite` is how loading has changed the stored values.
+    A quantized parameter has no `values`, but the module that owns it as `quantized_layer`.
     """
 
     identifier: int | str
     shape: tuple[int, ...]
     values: Any | None
     rewrite: Rewrite | None = None
+    quantized_layer: Any | None = None
 
 
 def _count_frozen_rows(row_count: int, token_indices: list[int] | dict[str, list[int]]) -> int:
@@ -69,8 +75,14 @@ def _undo_replication(name: str, layer_ranges: list[list[int]]) -> str:
     )
 
 
+def _is_quantized(parameter: Any) -> bool:
+    """Quantized weights are subclasses of Parameter, integers or 8-bit floats."""
+    is_plain = type(parameter) in (torch.nn.Parameter, torch.Tensor, DTensor)
+    return not (is_plain and parameter.is_floating_point()) or parameter.element_size() == 1
+
+
 def _index_base_parameters(model: Any, spec: AdapterSpec) -> dict[str, _BaseParameter]:
-    """Return the unquantized parameters that the adapter does not replace, by their base model's names."""
+    """Return the parameters that the adapter does not replace, by their base model's names."""
     adapter_names = {tensor.name.removeprefix("base_model.model.") for tensor in spec.tensors}
     config = json.loads(spec.adapter_config)
     named = dict(model.get_base_model().named_parameters(remove_duplicate=False))
@@ -83,29 +95,41 @@ def _index_base_parameters(model: Any, spec: AdapterSpec) -> dict[str, _BasePara
         is_peft_copy = not {"original_module", *model.peft_config}.isdisjoint(name.split("."))
         if is_peft_copy or id(parameter) in adapter_ids:
             continue
-        # Quantized weights are subclasses of Parameter, integers or 8-bit floats.
-        is_plain = type(parameter) in (torch.nn.Parameter, torch.Tensor, DTensor)
-        if not (is_plain and parameter.is_floating_point()) or parameter.element_size() == 1:
-            continue
         segments, shape = normalize_name(name).split("."), tuple(parameter.shape)
         if "token_adapter" in segments:
             shape = (_count_frozen_rows(shape[0], config["trainable_token_indices"]), *shape[1:])
-        # Under FSDP, rank 0 has the first rows.
-        values = parameter.detach().to_local() if isinstance(parameter, DTensor) else parameter.detach()
         base_name = ".".join(item for item in segments if item not in ("base_layer", "token_adapter"))
         if layer_ranges := config.get("layer_replication"):
             base_name = _undo_replication(base_name, layer_ranges)
         rewrite = find_rewrite(model, name, str(config.get("init_lora_weights")).lower())
+        if _is_quantized(parameter):
+            layer = model.get_base_model().get_submodule(name.rpartition(".")[0])
+            parameters[base_name] = _BaseParameter(id(parameter), shape, None, rewrite, layer)
+            continue
+        # Under FSDP, rank 0 has the first rows.
+        values = parameter.detach().to_local() if isinstance(parameter, DTensor) else parameter.detach()
         parameters[base_name] = _BaseParameter(
             id(parameter), shape, None if parameter.is_meta else values, rewrite
         )
     return parameters
 
 
+def _is_reversible(conversion: Any) -> bool:
+    try:
+        conversion.reverse_transform()
+    except NotImplementedError:
+        return False
+    return True
+
+
 def _convert_to_checkpoint(
     base_model: Any, parameters: dict[str, _BaseParameter]
 ) -> Iterator[tuple[str, _BaseParameter]]:
     """Yield the parameters as `save_pretrained` names and divides them, and so as the checkpoint does."""
+    if conversions := getattr(base_model, "_weight_conversions", None):
+        # The conversion that reads a quantized checkpoint keeps the weights' names, and has no inverse.
+        base_model = copy.copy(base_model)
+        base_model._weight_conversions = list(filter(_is_reversible, conversions))
     placeholders = {name: torch.empty(item.shape, device="meta") for name, item in parameters.items()}
     names = {id(tensor): name for name, tensor in placeholders.items()}
     for key, tensor in revert_weight_conversion(base_model, placeholders).items():
@@ -127,9 +151,8 @@ def _convert_to_checkpoint(
 
 def equals_after_rounding(actual: Any, expected: Any) -> bool:
     """Return whether two tensors of one shape differ by no more than a rounding to 16 bits."""
-    return bool(
-        torch.allclose(actual.float().cpu(), expected.float(), _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE)
-    )
+    expected = expected.to(actual.device).float()
+    return bool(torch.allclose(actual.float(), expected, _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE))
 
 
 @lru_cache(maxsize=8)
@@ -143,41 +166,61 @@ def _covers_shape(stored: tuple[int, ...], loaded: tuple[int, ...]) -> bool:
     return stored[1:] == loaded[1:] and stored[:1] >= loaded[:1]
 
 
+def _create_difference_error(name: str, source: str) -> InvalidInputError:
+    advice = STATISTICS_ADVICE if ".running_" in name else _LOADING_ADVICE
+    return InvalidInputError(f"the base model's parameter {name} differs from {source}. {advice}")
+
+
 def _has_equal_rows(item: _BaseParameter, stored: checkpoints.CheckpointTensor, key: str) -> bool:
     assert item.values is not None
-    actual = item.values[: min(_COMPARED_ROW_COUNT, stored.shape[0])]
+    actual = item.values[: item.shape[0]]
     if item.rewrite:
         return item.rewrite.has_rows(actual, stored.path, key)
+    step = _CHUNK_ELEMENT_COUNT // max(1, math.prod(item.shape[1:])) + 1
+    chunks = [slice(start, min(start + step, len(actual))) for start in range(0, len(actual), step)]
     with safe_open(stored.path, "pt") as file:
-        return equals_after_rounding(actual, file.get_slice(key)[: len(actual)])
+        return all(equals_after_rounding(actual[rows], file.get_slice(key)[rows]) for rows in chunks)
 
 
-def _check_loaded_weights(model: Any, spec: AdapterSpec, directory: Path) -> None:
-    """Check that the checkpoint has each frozen parameter, and compare their first rows."""
+def _check_loaded_weights(model: Any, spec: AdapterSpec, directory: Path) -> list[str]:
+    """Check that the checkpoint has each frozen parameter, and compare their values.
+
+    Return the names of those whose quantization permits no comparison.
+    """
     stored, base_model = checkpoints.index_checkpoint(directory), model.get_base_model()
     source = f"the {'pinned' if checkpoints.get_base_digest(spec) else 'named'} checkpoint in {directory}"
     prefix = getattr(base_model, "base_model_prefix", "") + "."
     # The checkpoint has a tied parameter under only one of its names.
     missing_names, found_ids = {}, set()
-    for name, item in _convert_to_checkpoint(base_model, _index_base_parameters(model, spec)):
+    parameters = _index_base_parameters(model, spec)
+    unchecked_names = {item.identifier: name for name, item in parameters.items() if item.quantized_layer}
+    for name, item in _convert_to_checkpoint(base_model, parameters):
         key = next((key for key in (name, name.removeprefix(prefix), prefix + name) if key in stored), None)
+        if layer := item.quantized_layer:
+            if key and not item.rewrite and is_bitsandbytes_weight(getattr(layer, "weight", None)):
+                if not has_checkpoint_values(layer, stored, key):
+                    raise _create_difference_error(name, source)
+                unchecked_names.pop(item.identifier, None)
+            continue
         is_dequantized = key is not None and stored[key].dtype not in _FLOAT_CODES
+        if is_dequantized:
+            unchecked_names[item.identifier] = name
         if key is None or not (is_dequantized or _covers_shape(stored[key].shape, item.shape)):
             missing_names[item.identifier] = name
             continue
         found_ids.add(item.identifier)
         is_comparable = item.shape and item.values is not None and not is_dequantized
         if is_comparable and not _has_equal_rows(item, stored[key], key):
-            raise InvalidInputError(
-                f"the base model's parameter {name} differs from {source}. "
-                f"{STATISTICS_ADVICE if '.running_' in name else _LOADING_ADVICE}"
-            )
+            raise _create_difference_error(name, source)
     if names := [name for identifier, name in missing_names.items() if identifier not in found_ids]:
         raise InvalidInputError(
             f"{len(names)} frozen parameters, such as {names[0]}, are complete in neither the adapter nor "
             f"{source}, so each member would train with other random values. Create model 0 with their "
             "modules in LoraConfig.modules_to_save, or from a base model that was saved with them"
         )
+    # GPTQ and AWQ keep their weights in buffers.
+    buffer_names = [name for name, _ in base_model.named_buffers() if name.endswith(".qweight")]
+    return [*unchecked_names.values(), *buffer_names]
 
 
 def _find_unpinned_checkpoint(spec: AdapterSpec, base_model_directory: str | os.PathLike[str] | None) -> Path:
@@ -195,17 +238,13 @@ def _find_unpinned_checkpoint(spec: AdapterSpec, base_model_directory: str | os.
     return directory
 
 
-def check_base_model(
-    model: Any, spec: AdapterSpec, base_model_directory: str | os.PathLike[str] | None = None
-) -> None:
-    """Raise InvalidInputError unless a PeftModel's base weights come from the checkpoint of `spec`.
-
-    Pass `base_model_directory` if the model's name_or_path does not lead to the files that were loaded.
-    """
+def _find_checked_checkpoint(
+    model: Any, spec: AdapterSpec, base_model_directory: str | os.PathLike[str] | None
+) -> Path:
+    """Return the directory of the model's checkpoint; raise InvalidInputError unless `spec` has it."""
     name = os.fspath(base_model_directory or getattr(model.get_base_model(), "name_or_path", "") or "")
     if (expected_digest := checkpoints.get_base_digest(spec)) is None:
-        _check_loaded_weights(model, spec, _find_unpinned_checkpoint(spec, base_model_directory))
-        return
+        return _find_unpinned_checkpoint(spec, base_model_directory)
     if (directory := checkpoints.find_checkpoint(name, checkpoints.get_base_name(spec)[1])) is None:
         raise InvalidInputError(
             f"the spec pins the base model, but {checkpoints.describe_missing_checkpoint(name)}. Load it "
@@ -217,4 +256,26 @@ def check_base_model(
             f"the base model in {directory} has the digest {digest}, expected "
             f"{checkpoints.describe_base_model(spec)}. Load that checkpoint, in any dtype or quantization"
         )
-    _check_loaded_weights(model, spec, directory)
+    return directory
+
+
+def check_base_model(
+    model: Any,
+    spec: AdapterSpec,
+    base_model_directory: str | os.PathLike[str] | None = None,
+    *,
+    allow_unchecked_model: bool = False,
+) -> None:
+    """Raise InvalidInputError unless a PeftModel's base weights come from the checkpoint of `spec`.
+
+    Pass `base_model_directory` if the model's name_or_path does not lead to the files that were loaded.
+    `allow_unchecked_model` accepts quantized weights that cannot be compared with those files.
+    """
+    names = _check_loaded_weights(model, spec, _find_checked_checkpoint(model, spec, base_model_directory))
+    if names and not allow_unchecked_model:
+        raise InvalidInputError(
+            f"{len(names)} quantized base weights, such as {names[0]}, cannot be compared with the "
+            "checkpoint, expected unquantized ones, or those of bitsandbytes without PiSSA or OLoRA. If they "
+            "are unchanged since from_pretrained, pass allow_unchecked_model=True to the integration, or "
+            "the adapter's directory to submit_update"
+        )

@@ -91,12 +91,16 @@ def _check_lora_config(model: Any, spec: AdapterSpec) -> None:
 
 
 def export_checked_tensors(
-    model: Any, spec: AdapterSpec, base_model_directory: str | os.PathLike[str] | None = None
+    model: Any,
+    spec: AdapterSpec,
+    base_model_directory: str | os.PathLike[str] | None = None,
+    *,
+    allow_unchecked_model: bool = False,
 ) -> dict[str, Any]:
     """Return a PeftModel's adapter; raise InvalidInputError if its tensors mean something else in `spec`."""
     check_adapter_active(model, model.active_adapter)
     _check_lora_config(model, spec)
-    check_base_model(model, spec, base_model_directory)
+    check_base_model(model, spec, base_model_directory, allow_unchecked_model=allow_unchecked_model)
     return get_adapter_tensors(model, spec)
 
 

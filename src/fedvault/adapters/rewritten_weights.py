@@ -8,9 +8,12 @@ from typing import Any
 import torch
 from safetensors import safe_open
 
-# Errors as fractions of what one load subtracts. A second load errs by about 1, and a merge by the trained
-# change. Rounding the weights to 16 bits moves the components by more than another device does.
-_TOLERANCE, _16_BIT_TOLERANCE = 2e-3, 0.1
+# The error of another device's decomposition, as a fraction of what one load subtracts. A second load errs by
+# about 1, and a merge by the trained change.
+_TOLERANCE = 2e-3
+# A rounding errs by at most half of a dtype's epsilon, and one to float16 before bfloat16 by 1/16 more.
+_ROUNDING_EPSILONS = 0.5 + 1 / 16
+_FLOAT16_SUBNORMAL_STEP = 2**-24
 
 
 def _find_narrowest_dtype(rows: Any) -> Any:
@@ -31,30 +34,42 @@ class Rewrite:
     def has_rows(self, rows: Any, path: Path, key: str) -> bool:
         """Return whether `rows` begin the tensor `key` of the safetensors file `path`, rewritten once."""
         dtype, change_time = _find_narrowest_dtype(rows), path.stat().st_ctime_ns
-        stored, subtracted = _compute_rows(self, path, change_time, key, len(rows), dtype, rows.device)
-        error = (rows.float().cpu() - (stored - subtracted)).norm()
-        tolerance = _16_BIT_TOLERANCE if dtype.itemsize == 2 else _TOLERANCE
-        return bool(error <= tolerance * subtracted.norm() + torch.finfo(dtype).eps * stored.norm())
+        actual = rows.float()
+        rounding_error = _ROUNDING_EPSILONS * torch.finfo(dtype).eps * actual.abs() + _FLOAT16_SUBNORMAL_STEP
+        # Rounding moves the components, and a script can convert its model before or after the rewrite.
+        for load_dtype in dict.fromkeys((dtype, torch.float32, torch.bfloat16, torch.float16)):
+            source = path, key, load_dtype, rows.device
+            # The check can run inside a forward pass.
+            with torch.autocast(rows.device.type, enabled=False):
+                left, right = _compute_factors(self, change_time, *source)
+                subtracted = left[: len(rows)].to(rows.device) @ right.to(rows.device)
+            expected = _read_weight(*source)[: len(rows)] - subtracted
+            excess = ((actual - expected).abs() - rounding_error).clamp(min=0)
+            if excess.norm() <= _TOLERANCE * subtracted.norm():
+                return True
+        return False
+
+
+def _read_weight(path: Path, key: str, dtype: Any, device: Any) -> Any:
+    with safe_open(path, "pt") as file:
+        return file.get_tensor(key).to(device, dtype).float()
 
 
 @lru_cache(maxsize=4096)
-def _compute_rows(
-    rewrite: Rewrite, path: Path, change_time: int, key: str, row_count: int, dtype: Any, device: Any
+def _compute_factors(
+    rewrite: Rewrite, change_time: int, path: Path, key: str, dtype: Any, device: Any
 ) -> tuple[Any, Any]:
-    """Return the first stored rows, and what a load subtracts. This takes as long as PEFT's initializer."""
-    with safe_open(path, "pt") as file:
-        stored = file.get_tensor(key).to(device, dtype).float()
+    """Return two matrices whose product a load subtracts. This takes as long as PEFT's initializer."""
+    stored = _read_weight(path, key, dtype, device)
     weight, rank = stored.T if rewrite.is_transposed else stored, rewrite.rank
-    # The first check can run inside a forward pass.
-    with torch.autocast(device.type, enabled=False):
-        if rewrite.initializer == "pissa":
-            left, singular_values, right = torch.linalg.svd(weight, full_matrices=False)
-            subtracted = left[:, :rank] * singular_values[:rank] @ right[:rank]
-        else:
-            left, right = torch.linalg.qr(weight)
-            subtracted = rewrite.scaling * left[:, :rank] @ right[:rank]
-    subtracted = subtracted.T if rewrite.is_transposed else subtracted
-    return stored[:row_count].cpu().clone(), subtracted[:row_count].cpu().clone()
+    if rewrite.initializer == "pissa":
+        left, singular_values, right = torch.linalg.svd(weight, full_matrices=False)
+        left = left[:, :rank] * singular_values[:rank]
+    else:
+        left, right = torch.linalg.qr(weight)
+        left = rewrite.scaling * left[:, :rank]
+    left, right = left.cpu(), right[:rank].cpu().clone()
+    return (right.T, left.T) if rewrite.is_transposed else (left, right)
 
 
 def find_rewrite(model: Any, name: str, initializer: str) -> Rewrite | None:

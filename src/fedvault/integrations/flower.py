@@ -116,9 +116,10 @@ class _FlowerMember:
             self._participant.report_metrics(*report)
 
     def _create_observer(self, tensors: Tensors) -> "ModelObserver | None":
-        return (
-            ModelObserver(self._participant.spec, tensors, self._base_model_directory) if _HAS_PEFT else None
-        )
+        if not _HAS_PEFT:
+            return None
+        spec, directory = self._participant.spec, self._base_model_directory
+        return ModelObserver(spec, tensors, directory, allow_unchecked_model=self._allow_unchecked_model)
 
     def complete_round(self, model: Model, config: Mapping[str, Any]) -> Model:
         """Train from `model`, submit the result, and return the model to train from next."""
@@ -193,7 +194,8 @@ def run_flower_client(
     It evaluates each global model, and the results `reported_metrics` are published, if any are named.
     `fit_config` is a strategy's on_fit_config_fn. `run_config` overrides that of the pyproject.toml in
     `app_directory`, and the plan overrides all three. `timeout` bounds each wait, in seconds.
-    A client that trains no PeftModel on the calling thread is refused without `allow_unchecked_model`.
+    `allow_unchecked_model` accepts a client that trains no PeftModel on the calling thread, a quantization
+    that cannot be checked, and optimizer hooks that change the adapter.
     """
     check_metric_names(reported_metrics)
     node = FlowerNode(flower_client, node_config or {})

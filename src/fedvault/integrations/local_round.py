@@ -1,6 +1,7 @@
 """One process's training of a PeftModel for a round, and the checks that it yields a valid update."""
 
 from collections.abc import Mapping
+from itertools import chain
 from typing import Any
 
 import msgspec
@@ -18,6 +19,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import Dtype
 from fedvault.integrations import optimizers
 from fedvault.integrations.optimizers import sample_elements
+from fedvault.integrations.step_hooks import CHANGE_ADVICE, HookMonitor
 
 # An optimizer creates a copy of the weights within its first steps; later the two can be far apart.
 _COPY_SEARCH_STEP_COUNT = 32
@@ -41,9 +43,13 @@ class LocalRound:
     """A PeftModel and its optimizer during a round. The training loop calls the methods in their order.
 
     Each method raises InvalidInputError if the adapter cannot be an update of the round's parent.
+    Without `allow_unchecked_model`, only the optimizer's own step may change the adapter.
     """
 
-    def __init__(self, model: Any, optimizer: Any, progress: Progress) -> None:
+    def __init__(
+        self, model: Any, optimizer: Any, progress: Progress, *, allow_unchecked_model: bool = False
+    ) -> None:
+        self._allow_unchecked_model = allow_unchecked_model
         self.model, self.progress, self._optimizer = model, progress, optimizer
         self._adapter_name = model.active_adapter
         check_adapter_active(model, self._adapter_name)
@@ -53,7 +59,8 @@ class LocalRound:
                 "the adapter's parameters are sharded DTensors, expected a whole copy on each rank. Shard "
                 "only the base model, and use no modules_to_save with it"
             )
-        optimizers.check_optimizer(optimizer, self._parameters)
+        self._check_optimizer()
+        self._hook_monitor = HookMonitor(self._parameters)
         other_tensors = optimizers.get_optimized_tensors(optimizer) - set(self._parameters)
         self._other_parameters = {
             name: item for name, item in model.named_parameters() if item in other_tensors
@@ -91,6 +98,8 @@ class LocalRound:
 
     def begin_step(self, start_tensors: Mapping[str, Array]) -> None:
         """`start_tensors` replace the parent only now, so evaluations and checkpoints have the parent."""
+        if not self._allow_unchecked_model:
+            self._hook_monitor.wrap_hooks(self._optimizer)
         if self.progress.step_count:
             self._check_not_restored()
             return
@@ -126,6 +135,8 @@ class LocalRound:
 
     def end_step(self) -> None:
         """Call this directly after the optimizer's step."""
+        self._hook_monitor.restore_hooks()
+        self._hook_monitor.check_hooks()
         self.progress.step_count += 1
         if self.progress.step_count <= _COPY_SEARCH_STEP_COUNT:
             self._find_weight_copies()
@@ -135,7 +146,7 @@ class LocalRound:
         """Leave the result of the steps in the adapter, and check that it derives from the parent."""
         check_adapter_active(self.model, self._adapter_name)
         # An optimizer may create its tensors in any step.
-        optimizers.check_optimizer(self._optimizer, self._parameters)
+        self._check_optimizer()
         progress = self.progress
         if not self._sample.isfinite().all():
             raise InvalidInputError(
@@ -171,6 +182,10 @@ class LocalRound:
             load_adapter_tensors(self.model, tensors)
         self._sample = self._parent_sample = sample_elements(self._parameters)
 
+    def _check_optimizer(self) -> None:
+        model_tensors = chain(self.model.parameters(), self.model.buffers())
+        optimizers.check_optimizer(self._optimizer, self._parameters, model_tensors)
+
     def _find_weight_copies(self) -> None:
         self.progress.weight_copy_keys |= optimizers.find_weight_copy_keys(self._optimizer, self._parameters)
 
@@ -181,4 +196,11 @@ class LocalRound:
             raise InvalidInputError(
                 f"round {self.progress.round_number}: after its step {self.progress.step_count}, the adapter "
                 "was overwritten with the weights that the global model replaced. Check the other callbacks"
+            )
+        # A schedule-free optimizer replaces the weights for an evaluation.
+        is_checked = not (self._allow_unchecked_model or optimizers.has_evaluation_weights(self._optimizer))
+        if is_checked and self._sample.isfinite().all() and not torch.equal(sample, self._sample):
+            raise InvalidInputError(
+                f"round {self.progress.round_number}: after its step {self.progress.step_count}, the adapter "
+                f"was changed outside the optimizer, {CHANGE_ADVICE}"
             )

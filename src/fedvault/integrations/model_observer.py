@@ -13,12 +13,14 @@ import torch
 from peft import PeftModel
 from peft.tuners.tuners_utils import BaseTunerLayer
 from torch.nn.modules.module import register_module_forward_pre_hook
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 
-from fedvault.adapters.base_weights import equals_after_rounding
+from fedvault.adapters.base_weights import STATISTICS_ADVICE, equals_after_rounding, get_running_statistics
 from fedvault.adapters.names import normalize_names
-from fedvault.adapters.peft_models import export_checked_tensors, get_adapter_tensors
+from fedvault.adapters.peft_models import export_checked_tensors, get_adapter_parameters, get_adapter_tensors
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
+from fedvault.integrations.step_hooks import HookMonitor
 from fedvault.integrations.updates import Tensors
 
 
@@ -49,6 +51,23 @@ def _find_peft_models(module: Any) -> list[Any]:
     return [model for model in models if not layers.isdisjoint(model.modules())]
 
 
+def _get_trainable_base_tensors(model: Any) -> dict[str, Any]:
+    """Return the tensors outside a PeftModel's adapters that training can change, by name."""
+    adapter_parameters = set(get_adapter_parameters(model))
+    return get_running_statistics(model) | {
+        name: item
+        for name, item in model.named_parameters()
+        if item.requires_grad
+        and item not in adapter_parameters
+        and model.peft_config.keys().isdisjoint(name.split("."))
+    }
+
+
+def _compute_checksum(tensor: Any) -> int:
+    """A sum of integers is the same on every device."""
+    return int(tensor.detach().float().view(torch.int32).sum(dtype=torch.int64))
+
+
 def _has_disabled_adapter(module: Any) -> bool:
     return any(isinstance(item, BaseTunerLayer) and item.disable_adapters for item in module.modules())
 
@@ -60,12 +79,20 @@ class ModelObserver:
     """
 
     def __init__(
-        self, spec: AdapterSpec, start: Tensors, base_model_directory: str | os.PathLike[str] | None
+        self,
+        spec: AdapterSpec,
+        start: Tensors,
+        base_model_directory: str | os.PathLike[str] | None,
+        *,
+        allow_unchecked_model: bool = False,
     ) -> None:
         self._spec, self._start, self._base_model_directory = spec, start, base_model_directory
+        self._allow_unchecked_model = allow_unchecked_model
+        self._hook_monitor: HookMonitor | None = None
         self._errors: list[str] = []
         self._has_reference_pass = False
         self._model: Any = None
+        self._base_checksums: dict[str, tuple[Any, int]] = {}
 
     @contextmanager
     def observe_models(self, *, needs_gradients: bool = True) -> Iterator[None]:
@@ -85,16 +112,38 @@ class ModelObserver:
             for model in _find_peft_models(module):
                 seen_modules.update(model.modules())
                 try:
-                    tensors = export_checked_tensors(model, self._spec, self._base_model_directory)
+                    tensors = export_checked_tensors(
+                        model,
+                        self._spec,
+                        self._base_model_directory,
+                        allow_unchecked_model=self._allow_unchecked_model,
+                    )
                     _check_loaded_tensors(tensors, self._start)
                 except InvalidInputError as error:
                     self._errors.append(str(error))
                 else:
                     self._model = model
+                    self._base_checksums = {
+                        name: (item, _compute_checksum(item))
+                        for name, item in _get_trainable_base_tensors(model).items()
+                    }
                     handle.remove()
 
-        with register_module_forward_pre_hook(check_module) as handle:
-            yield
+        def wrap_hooks(optimizer: Any, *arguments: Any) -> None:
+            if self._model is None or self._allow_unchecked_model or threading.get_ident() != thread_id:
+                return
+            self._hook_monitor = self._hook_monitor or HookMonitor(get_adapter_parameters(self._model))
+            self._hook_monitor.wrap_hooks(optimizer, wrap_hooks)
+
+        try:
+            with (
+                register_module_forward_pre_hook(check_module) as handle,
+                register_optimizer_step_pre_hook(wrap_hooks),
+            ):
+                yield
+        finally:
+            if self._hook_monitor:
+                self._hook_monitor.restore_hooks()
 
     def check_models(self) -> bool:
         """Return whether a PeftModel ran; raise InvalidInputError if each one that ran is wrong."""
@@ -110,6 +159,12 @@ class ModelObserver:
         """
         if not self.check_models():
             return False
+        if self._hook_monitor:
+            self._hook_monitor.check_hooks()
+        for name, (tensor, checksum) in self._base_checksums.items():
+            if _compute_checksum(tensor) != checksum:
+                advice = STATISTICS_ADVICE if ".running_" in name else "Set its requires_grad to False"
+                raise InvalidInputError(f"training has changed {name}, which is not in the adapter. {advice}")
         tensors = get_adapter_tensors(self._model, self._spec)
         trained = {
             name: tensors[key].float().cpu().numpy().tobytes()

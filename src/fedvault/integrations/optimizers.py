@@ -1,10 +1,12 @@
 """Keeps a torch optimizer consistent with an adapter whose weights are replaced in each round."""
 
+import gc
 import inspect
 import threading
-from collections import defaultdict, deque
-from collections.abc import Collection, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from types import FrameType, FunctionType, ModuleType
 from typing import Any
 from weakref import WeakSet
 
@@ -19,6 +21,7 @@ _SAMPLED_ELEMENTS_PER_TENSOR = 256
 _MAX_COPY_DISTANCE = 0.25
 # Subclasses of Tensor hold quantized moments.
 _PLAIN_TENSOR_TYPES = (torch.Tensor, torch.nn.Parameter)
+HOOK_ATTRIBUTES = ("_optimizer_step_pre_hooks", "_optimizer_step_post_hooks")
 
 
 def sample_elements(tensors: Sequence[Any]) -> Any:
@@ -33,8 +36,11 @@ def get_optimized_tensors(optimizer: Any) -> set[Any]:
     return {tensor for group in optimizer.param_groups for tensor in group["params"]}
 
 
-def check_optimizer(optimizer: Any, parameters: Sequence[Any]) -> None:
-    """Raise InvalidInputError unless `optimizer` trains the adapter's `parameters` themselves."""
+def check_optimizer(optimizer: Any, parameters: Sequence[Any], model_tensors: Iterable[Any] = ()) -> None:
+    """Raise InvalidInputError unless `optimizer` trains the adapter's `parameters` themselves.
+
+    It may also refer to `model_tensors`.
+    """
     if not any(parameter.requires_grad for parameter in parameters):
         raise InvalidInputError(
             "every tensor of the adapter has requires_grad=False. Load it with "
@@ -48,30 +54,41 @@ def check_optimizer(optimizer: Any, parameters: Sequence[Any]) -> None:
             "of DeepSpeed, so training would not start from the global model. Use DDP, and an optimizer of "
             "model.parameters()"
         )
-    _check_attributes(optimizer, parameters)
+    _check_attributes(optimizer, parameters, model_tensors)
+
+
+def _list_references(item: Any) -> list[Any]:
+    """Return the items of a container, the variables of a closure, or the attributes of an object."""
+    if issubclass(type(item), FunctionType):
+        return [*(item.__closure__ or ()), item.__defaults__]
+    # Classes, modules and frames lead to every object of the process. Each optimizer has its own check.
+    if issubclass(type(item), type | ModuleType | FrameType | torch.Tensor | torch.optim.Optimizer):
+        return []
+    return gc.get_referents(item)
 
 
 def _find_matrices(value: Any) -> list[Any]:
-    """Return the matrices in `value`, in its nested containers and in those of its bound methods."""
+    """Return the matrices that `value` refers to, directly or not."""
     found, seen_ids = [value], {id(value)}
     for item in found:
-        container = getattr(item, "__self__", None) if inspect.isroutine(item) else item
-        if isinstance(container, dict):
-            container = list(container.values())
-        if isinstance(container, list | tuple | set | deque):
-            found += [child for child in container if id(child) not in seen_ids]
-            seen_ids.update(map(id, container))
+        references = {id(child): child for child in _list_references(item) if id(child) not in seen_ids}
+        found += references.values()
+        seen_ids.update(references)
     tensors = (item for item in found if type(item) in _PLAIN_TENSOR_TYPES)
     return [tensor for tensor in tensors if tensor.ndim > 1 and tensor.layout == torch.strided]
 
 
-def _check_attributes(optimizer: Any, parameters: Sequence[Any]) -> None:
+def _check_attributes(optimizer: Any, parameters: Sequence[Any], model_tensors: Iterable[Any]) -> None:
     """Only entries of optimizer.state move to each round's parent, and are cleared after a rollback."""
-    optimizers, shapes = _list_optimizers(optimizer), {parameter.shape for parameter in parameters}
-    known = _find_matrices([*parameters, *((item.state, item.param_groups) for item in optimizers)])
+    optimizers, shapes = list_optimizers(optimizer), {parameter.shape for parameter in parameters}
+    known = _find_matrices(
+        [*parameters, *model_tensors, *((item.state, item.param_groups) for item in optimizers)]
+    )
     known_addresses = {tensor.data_ptr() for tensor in known}
     for item in optimizers:
-        for name, value in vars(item).items():
+        # A hook may keep an average of the weights. HookMonitor checks that it changes none.
+        attributes = {name: value for name, value in vars(item).items() if name not in HOOK_ATTRIBUTES}
+        for name, value in ({"step": type(item).step} | attributes).items():
             addresses = {tensor.data_ptr() for tensor in _find_matrices(value) if tensor.shape in shapes}
             if not addresses <= known_addresses:
                 raise InvalidInputError(
@@ -81,7 +98,7 @@ def _check_attributes(optimizer: Any, parameters: Sequence[Any]) -> None:
                 )
 
 
-def _list_optimizers(optimizer: Any) -> list[Any]:
+def list_optimizers(optimizer: Any) -> list[Any]:
     """Return `optimizer` and those that it wraps, as Accelerate, Lookahead and layer-wise optimizers do."""
     found = [optimizer]
     for wrapper in found:
@@ -98,11 +115,11 @@ def clear_state(optimizer: Any) -> None:
 
     Some optimizers keep counters and sums in their groups. Unlike hyperparameters, no constructor takes them.
     """
-    for item in _list_optimizers(optimizer):
+    for item in list_optimizers(optimizer):
         item.state.clear()
         names = {name for base in type(item).__mro__[:-1] for name in inspect.signature(base).parameters}
         # A wrapper shares the groups of an optimizer with another constructor.
-        if len(_list_optimizers(item)) == 1:
+        if len(list_optimizers(item)) == 1:
             for group in item.param_groups:
                 group.pop("step", None)
                 group |= {name: value for name, value in item.defaults.items() if name not in names}
@@ -125,7 +142,7 @@ def clear_state_at_first_step() -> Iterator[None]:
 
 def has_evaluation_weights(optimizer: Any) -> bool:
     """Accelerate's wrapper has `eval`, whether or not the optimizer inside it has."""
-    return any(hasattr(item, "eval") for item in _list_optimizers(getattr(optimizer, "optimizer", optimizer)))
+    return any(hasattr(item, "eval") for item in list_optimizers(getattr(optimizer, "optimizer", optimizer)))
 
 
 def restore_training_weights(optimizer: Any) -> None:

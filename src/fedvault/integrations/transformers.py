@@ -86,7 +86,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
     earlier at the deadline. It continues past an interval that trained nothing, that repeated an earlier
     update, or that a resume entered midway. Training stops with the task, or after `last_round`. Each global
     model is evaluated, and the results `reported_metrics` are published, if any are named. `timeout` bounds
-    each wait for the consortium, in seconds. Only rank 0 reads `home`.
+    each wait for the consortium, in seconds. Only rank 0 reads `home`. `allow_unchecked_model` accepts a
+    quantization that cannot be checked, and hooks or callbacks that change the adapter.
     """
 
     @check_arguments
@@ -99,6 +100,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         last_round: int | None = None,
         reported_metrics: MetricNames = (),
         base_model_directory: str | os.PathLike[str] | None = None,
+        allow_unchecked_model: bool = False,
         timeout: float | None = None,
     ) -> None:
         if steps_per_round is not None and steps_per_round < 1:
@@ -109,6 +111,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         self._last_round = last_round
         self._reported_metrics = reported_metrics
         self._base_model_directory = base_model_directory
+        self._allow_unchecked_model = allow_unchecked_model
         # The plan of the current round. It is empty until the Trainer first calls the callback.
         self.plan = Plan()
         self._spec: AdapterSpec
@@ -152,7 +155,12 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             )
 
         def join(participant: Participant) -> _Parent:
-            check_base_model(self._round.model, self._spec, self._base_model_directory)
+            check_base_model(
+                self._round.model,
+                self._spec,
+                self._base_model_directory,
+                allow_unchecked_model=self._allow_unchecked_model,
+            )
             return _Parent.from_model(participant.join(), participant)
 
         with self._handle_event(state):
@@ -160,7 +168,9 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             progress = saved.progress
             progress.weight_copy_keys |= self._last_progress.weight_copy_keys
             progress.round_number = progress.round_number or self._last_progress.round_number
-            self._round = LocalRound(unwrap_model(model), optimizer, progress)
+            self._round = LocalRound(
+                unwrap_model(model), optimizer, progress, allow_unchecked_model=self._allow_unchecked_model
+            )
             self._args, self._optimizer, self._scheduler = args, optimizer, kwargs["lr_scheduler"]
             self._schedule = Schedule(
                 args, optimizer, self._scheduler, kwargs["train_dataloader"], state.max_steps

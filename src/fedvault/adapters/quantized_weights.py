@@ -1,0 +1,81 @@
+"""Comparison of a weight that bitsandbytes has quantized with the checkpoint that it was loaded from."""
+
+from typing import Any
+
+import torch
+from safetensors import safe_open
+
+from fedvault.adapters.base_model import CheckpointTensor
+
+# The kernels round a code's value, its block's scale and their product to bfloat16.
+_RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE = 2**-6, 2**-23
+_INT8_MAX = 127
+
+
+def is_bitsandbytes_weight(parameter: Any) -> bool:
+    if getattr(parameter, "quant_state", None) is not None:
+        return type(parameter).__name__ == "Params4bit"
+    return type(parameter).__name__ == "Int8Params" and parameter.dtype == torch.int8
+
+
+def _read_tensor(checkpoint: dict[str, CheckpointTensor], key: str, device: Any) -> Any:
+    with safe_open(checkpoint[key].path, "pt") as file:
+        return file.get_tensor(key).to(device)
+
+
+def _dequantize_4_bit(data: Any, state: Any) -> Any:
+    from bitsandbytes import functional, matmul_4bit
+
+    if not getattr(state, "packing_format_for_cpu", False):
+        return functional.dequantize_4bit(data, state).float()
+    # Only a product reads the layout that the first inference on some CPUs converts `data` to.
+    return matmul_4bit(torch.eye(state.shape[1], dtype=state.dtype), data, quant_state=state).T.float()
+
+
+def _read_4_bit(weight: Any, checkpoint: dict[str, CheckpointTensor], key: str) -> tuple[Any, Any]:
+    """Return the checkpoint's values, and the error that a load adds to each."""
+    from bitsandbytes.functional import QuantState, quantize_4bit
+
+    state, stored = weight.quant_state, _read_tensor(checkpoint, key, weight.device)
+    if f"{key}.absmax" in checkpoint:
+        names = [name for name in checkpoint if name.startswith(f"{key}.")]
+        entries = {name: _read_tensor(checkpoint, name, "cpu") for name in names}
+        return _dequantize_4_bit(stored, QuantState.from_dict(entries, weight.device)), 0.0
+    quantized = quantize_4bit(
+        stored.to(getattr(state, "original_dtype", state.dtype)),
+        blocksize=state.blocksize,
+        compress_statistics=getattr(state, "original_nested", state.nested),
+        quant_type=state.quant_type,
+    )
+    return stored.float(), (_dequantize_4_bit(*quantized) - stored.float()).abs()
+
+
+def _dequantize_8_bit(data: Any, row_maxima: Any) -> Any:
+    return data.float() * row_maxima.to(data.device).float()[:, None] / _INT8_MAX
+
+
+def _read_8_bit(weight: Any, checkpoint: dict[str, CheckpointTensor], key: str) -> tuple[Any, Any]:
+    """Return the checkpoint's values, and the largest error that a load adds in each row."""
+    stored, maxima_key = _read_tensor(checkpoint, key, weight.device), key.removesuffix("weight") + "SCB"
+    if maxima_key in checkpoint:
+        return _dequantize_8_bit(stored, _read_tensor(checkpoint, maxima_key, weight.device)), 0.0
+    row_maxima = stored.float().abs().amax(1, keepdim=True)
+    return stored.float(), row_maxima * (1 + _RELATIVE_TOLERANCE) / (2 * _INT8_MAX)
+
+
+def has_checkpoint_values(layer: Any, checkpoint: dict[str, CheckpointTensor], key: str) -> bool:
+    """Return whether each element of `layer.weight` is as near to the tensor `key` as after a load."""
+    weight = layer.weight
+    # The check can run inside a forward pass.
+    with torch.no_grad(), torch.autocast(weight.device.type, enabled=False):
+        if getattr(weight, "quant_state", None) is None:
+            # The first forward pass moves the scales from the weight to its layer.
+            actual = _dequantize_8_bit(weight.data, layer.state.SCB if weight.SCB is None else weight.SCB)
+            expected, load_error = _read_8_bit(weight, checkpoint, key)
+        else:
+            actual = _dequantize_4_bit(weight.data, weight.quant_state)
+            expected, load_error = _read_4_bit(weight, checkpoint, key)
+    if actual.shape != expected.shape:
+        return False
+    rounding_error = _RELATIVE_TOLERANCE * torch.maximum(actual.abs(), expected.abs()) + _ABSOLUTE_TOLERANCE
+    return bool(((actual - expected).abs() <= load_error + rounding_error).all())
