@@ -10,6 +10,8 @@ import math
 from functools import partial
 from operator import itemgetter
 
+from tests.history.lineage import is_replay_without_revocation
+
 
 def _split_round_facts(reference, shown):
     number = shown["round"]
@@ -37,12 +39,14 @@ def _split_refusal_facts(reference, event):
             return [min(reference.get_index(kind, number) for kind in ("close", "model"))], []
         case "submit", "conflict" if event.arguments["skip_checks"]:
             return [reference.get_index("evidence", number, member)], []
-        case "submit", "replay" if (
-            reference.get_fingerprint(number, member) == event.arguments["fingerprint"]
-        ):
-            # A retry of a saved update is refused only after its revocation, or for a later round.
-            index = reference.get_revocation_index(member, event.arguments["fingerprint"])
-            return [index] if index < math.inf and reference.list_target_rounds(event) == [number] else [], []
+        case "submit", "replay":
+            fingerprint = event.arguments["fingerprint"]
+            if (index := reference.get_revocation_index(member, fingerprint)) < math.inf:
+                # A retry of a saved update is refused only after its revocation, or for a later round.
+                is_retry = reference.get_fingerprint(number, member) == fingerprint
+                is_in_own_round = is_retry and reference.list_target_rounds(event) == [number]
+                if is_in_own_round or not is_replay_without_revocation(reference, event):
+                    return [index], []
         case "submit", "erased":
             rounds = reference.update_rounds.get((member, event.arguments["fingerprint"]), ())
             return [min((reference.get_erasure_index(item, member) for item in rounds), default=math.inf)], []

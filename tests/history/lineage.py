@@ -6,15 +6,22 @@ from collections import defaultdict
 UNKNOWN = "unknown"
 
 
-def _is_used_update(reference, event):
-    """Return whether the update was revoked, or had become an input in a round before that of the call."""
+def _is_earlier_input(reference, event):
+    """Return whether the update had become an input in a round before that of the call."""
     member, fingerprint = event.arguments["member"], event.arguments["fingerprint"]
-    is_revoked = reference.get_revocation_index(member, fingerprint) < math.inf
     last_round = max(reference.list_target_rounds(event))
     return any(
-        is_revoked or (number < last_round and reference.is_decided_input(number, member))
+        number < last_round and reference.is_decided_input(number, member)
         for number in reference.update_rounds.get((member, fingerprint), ())
-        if number <= last_round
+    )
+
+
+def _is_revoked_update(reference, event):
+    """`freshness` checks that the revocation preceded the refusal."""
+    update = event.arguments["member"], event.arguments["fingerprint"]
+    last_round = max(reference.list_target_rounds(event))
+    return reference.get_revocation_index(*update) < math.inf and any(
+        number <= last_round for number in reference.update_rounds[update]
     )
 
 
@@ -24,6 +31,11 @@ def _has_abandoned_parent(reference, event):
         event.arguments["true_parent"] not in reference.list_ancestors(manifest["round"])
         for manifest in parents
     )
+
+
+def is_replay_without_revocation(reference, event):
+    """Return whether the submission may get `replay`, whether or not its update was revoked."""
+    return _is_earlier_input(reference, event) or _has_abandoned_parent(reference, event)
 
 
 def check_lineage(reference):
@@ -45,7 +57,7 @@ def check_lineage(reference):
             yield f"round {number} follows a rollback, and {update} never named its parent"
     for event in reference.select("submit"):
         if event.error == "replay" and not (
-            _is_used_update(reference, event) or _has_abandoned_parent(reference, event)
+            _is_revoked_update(reference, event) or is_replay_without_revocation(reference, event)
         ):
             yield f"a new update from the current parent is refused: {event}"
         # `freshness` checks that the rollback preceded the refusal.

@@ -230,6 +230,13 @@ def refuse_kept_update_as_erased(history):
     history.repeat_at_end(history.find("submit", round=2)).error = "erased"
 
 
+def refuse_update_before_its_revocation(history):
+    """The call names a later round than the update's own, and precedes every other call."""
+    event = history.repeat_at_end(history.find("submit", round=1, member="member-01"))
+    event.start = event.end = min(item.start for item in history.events) - 60
+    event.error, event.arguments["round"] = "replay", 2
+
+
 def refuse_update_from_restored_model(history):
     history.repeat_at_end(history.find("submit", parent=1)).error = "replay"
 
@@ -415,6 +422,7 @@ CORRUPTIONS = {
         return_erased_update,
         report_kept_update_as_erased,
         refuse_kept_update_as_erased,
+        refuse_update_before_its_revocation,
         demand_parent_before_rollback,
         report_finish_too_early,
     ],

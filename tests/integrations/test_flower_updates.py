@@ -69,7 +69,7 @@ class TrainingClient(NumPyClient):
             self.forward(input_ids=row["input_ids"][None], labels=row["labels"][None]).loss.backward()
             optimizer.step()
         tensors = get_peft_model_state_dict(self.model)
-        return [tensors[name].numpy() for name in names], 8, {}
+        return [tensors[name].float().numpy() for name in names], 8, {}
 
 
 class ElementwiseClient(NumPyClient):
@@ -119,6 +119,16 @@ def test_client_that_also_trains_a_base_weight_is_refused(cluster):
     flower_client = TrainingClient()
     flower_client.model.lm_head.requires_grad_(True)
     assert_refused(cluster, flower_client, r"training has changed .*, which is not in the adapter")
+
+
+def test_16_bit_adapter_does_not_submit_the_rounding_of_its_parent(cluster):
+    flower_client, parent = TrainingClient(), cluster.get_client().get_model()
+    for name, parameter in flower_client.model.bfloat16().named_parameters():
+        parameter.requires_grad_("lora_B" in name)
+    run_rounds(cluster, flower_client, 1)
+    update = cluster.get_client().get_update(parent.next_round, MEMBER).tensors
+    for name, values in parent.tensors.items():
+        assert np.array_equal(update[name], values) == ("lora_A" in name)
 
 
 def test_client_is_called_once_per_round(cluster):

@@ -4,53 +4,28 @@ import pytest
 
 pytest.importorskip("peft")
 
-import torch
-from transformers import Trainer, TrainingArguments
+from peft import LoraConfig
 
 from fedvault import InvalidInputError
-from fedvault.adapters.peft_models import get_adapter_tensors
-from fedvault.adapters.reader import build_payload
-from fedvault.cli.model_options import load_pinned_model
-from tests.cluster.harness import SMALL_MODEL
+from fedvault.adapters.peft_models import load_adapter_tensors
+from tests.cluster.harness import SMALL_MODEL, TIMEOUT
 from tests.integrations import training
+from tests.integrations.trainers import copy_adapter
 from tests.known_issues.support import KnownIssueError, known_issue
 
 
-@pytest.fixture
-def spec():
-    return load_pinned_model(SMALL_MODEL, None, SMALL_MODEL.parent / "base_model")[0]
-
-
-def require_refusal(function):
+@known_issue
+def test_mapping_that_was_trained_elsewhere_with_another_alpha_is_refused(cluster):
+    client, config = cluster.get_client("member-00"), LoraConfig.from_pretrained(SMALL_MODEL)
+    parent = client.get_model()
+    config.lora_alpha *= 8
+    model = training.load_tiny_model(config=config)
+    load_adapter_tensors(model, {name: values + 0.321 for name, values in parent.tensors.items()})
+    tensors = copy_adapter(model, parent.spec)
+    # No model of this process has the tensors any longer.
+    load_adapter_tensors(model, parent.tensors)
     try:
-        function()
+        client.submit_update(tensors, parent=parent, timeout=TIMEOUT)
     except InvalidInputError:
         return
-    raise KnownIssueError("the wrong training is accepted")
-
-
-@known_issue
-def test_mapping_that_was_trained_with_another_alpha_is_refused(spec):
-    model = training.load_tiny_model()
-    model.active_peft_config.lora_alpha *= 8
-    with pytest.raises(InvalidInputError, match="lora_alpha"):
-        build_payload(model, spec)
-    require_refusal(lambda: build_payload(get_adapter_tensors(model, spec), spec))
-
-
-@known_issue
-def test_trainer_of_a_compiled_model_resumes(tmp_path):
-    def create_trainer(max_steps):
-        options = {"max_steps": max_steps, "remove_unused_columns": False, "disable_tqdm": True}
-        return Trainer(
-            torch.compile(training.load_tiny_model(), backend="eager"),
-            TrainingArguments(tmp_path, use_cpu=True, **options),
-            train_dataset=training.create_tiny_dataset(),
-        )
-
-    create_trainer(1).train()
-    try:
-        create_trainer(2).train(resume_from_checkpoint=True)
-    except ValueError as error:
-        assert "Can't find a checkpoint index" in str(error)
-        raise KnownIssueError(str(error)) from error
+    raise KnownIssueError("the wrong training is certified")

@@ -147,3 +147,22 @@ def test_client_checks_a_submitted_model(cluster):
             client.submit_update(model, parent=parent)
     certificate = client.submit_update(training.load_tiny_model("llama_f32/trained"), parent=parent)
     assert client.submit_update(SMALL_MODEL.parent / "trained", parent=parent) == certificate
+
+
+@pytest.mark.parametrize(
+    "convert_tensor", [torch.clone, lambda tensor: tensor.numpy().copy()], ids=["torch", "numpy"]
+)
+def test_mapping_from_a_model_with_another_alpha_is_refused(cluster, convert_tensor):
+    client, config = cluster.get_client("member-00"), LoraConfig.from_pretrained(SMALL_MODEL)
+    parent = client.get_model()
+    config.lora_alpha *= 8
+    model = training.load_tiny_model(config=config)
+    load_adapter_tensors(model, {name: values + 0.123 for name, values in parent.tensors.items()})
+    tensors = {name: convert_tensor(item) for name, item in get_adapter_tensors(model, parent.spec).items()}
+    with pytest.raises(InvalidInputError, match=r"PeftModel in this process.*lora_alpha"):
+        client.submit_update(tensors, parent=parent)
+    assert client.get_round().updates == []
+    # Rescaled factors have the same effect under the spec's alpha.
+    client.submit_update(
+        {name: item * (8 if "lora_B" in name else 1) for name, item in tensors.items()}, parent=parent
+    )

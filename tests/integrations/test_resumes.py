@@ -119,3 +119,16 @@ def test_second_resume_does_not_submit_the_rounding_of_a_16_bit_adapter(create_t
         create_trainer(task, tmp_path, model=load_bfloat16_model())[0].train(resume_from_checkpoint=True)
     parent, update = task.client.get_model(1).tensors, task.client.get_update(2, MEMBER).tensors
     assert 0 < max(np.abs(update[name] - parent[name]).max() for name in parent) < 1e-6
+
+
+def test_trainer_of_a_compiled_model_resumes(create_task, tmp_path):
+    def load_model():
+        return torch.compile(training.load_tiny_model(), backend="eager")
+
+    task = create_task(steps=4, last_round=1)
+    recorder = crash_and_resume(task, tmp_path, 2, load_model, remove_unused_columns=False)
+    parent = task.get_models(MEMBER)[0].tensors
+    assert len(recorder.adapters) == 2
+    assert not any(
+        np.array_equal(recorder.adapters[0][name], parent[name]) for name in parent if "lora_B" in name
+    )

@@ -231,6 +231,17 @@ def test_round_after_the_deletion_of_steps_has_a_whole_epoch(create_task, tmp_pa
     assert len(recorder.groups) == 3 + 4
 
 
+def test_stream_has_each_rounds_rates_after_the_deletion_of_steps(create_task, tmp_path):
+    task = create_task(HYPERPARAMETERS, steps=2, last_round=3)
+    trainer, recorder = create_trainer(task, tmp_path, dataset=TinyStream(), max_steps=1)
+    task.change_plan({}, steps=None)
+    with task.run_responding_peers():
+        trainer.train()
+    assert len(task.get_models(MEMBER)) == 4
+    expected = [LEARNING_RATE * count / 6 for count in (6, 5, 4, 3, 3, 3, 2, 1, 1, 1)]
+    assert [group["lr"] for group in recorder.groups] == pytest.approx(expected)
+
+
 def test_stream_continues_after_last_round_is_raised(create_task, tmp_path):
     task, stream = create_task(steps=1, last_round=1), TinyStream()
     trainer, recorder = create_trainer(task, tmp_path, dataset=stream, max_steps=1)

@@ -5,7 +5,7 @@ import time
 import numpy as np
 from transformers import Trainer, TrainerCallback, TrainingArguments
 
-from fedvault.adapters.peft_models import get_adapter_tensors
+from fedvault.adapters.peft_models import get_adapter_tensors, unwrap_model
 from fedvault.integrations.transformers import FedvaultCallback
 from tests.cluster.harness import TIMEOUT
 from tests.integrations import training
@@ -37,7 +37,10 @@ class StepRecorder(TrainerCallback):
 
 
 def copy_adapter(model, spec):
-    return {name: tensor.float().numpy().copy() for name, tensor in get_adapter_tensors(model, spec).items()}
+    return {
+        name: tensor.float().numpy().copy()
+        for name, tensor in get_adapter_tensors(unwrap_model(model), spec).items()
+    }
 
 
 def create_trainer(
@@ -59,7 +62,7 @@ def create_trainer(
         StepRecorder(task.spec, delay_seconds),
     ]
     trainer = Trainer(
-        model or training.load_tiny_model(),
+        training.load_tiny_model() if model is None else model,
         TrainingArguments(directory, use_cpu=True, disable_tqdm=True, **(defaults | arguments)),
         train_dataset=dataset or training.create_tiny_dataset(),
         eval_dataset=training.create_tiny_dataset()[:6],

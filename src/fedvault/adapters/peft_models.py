@@ -3,13 +3,16 @@
 import json
 import os
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
 
 import torch
 from peft import PeftModel, get_peft_model_state_dict, set_peft_model_state_dict
+from safetensors.torch import load_file
 
 from fedvault.adapters.base_weights import check_base_model
 from fedvault.adapters.config import check_config
+from fedvault.adapters.directory import WEIGHTS_FILE
 from fedvault.adapters.names import normalize_name, normalize_names
 from fedvault.adapters.payload import Array
 from fedvault.adapters.reader import build_payload, prefix_errors
@@ -67,6 +70,12 @@ def _round_to_spec(tensors: dict[str, Any], spec: AdapterSpec) -> dict[str, Any]
     return {key: item.to(dtype) if item.dtype == torch.float32 else item for key, item in tensors.items()}
 
 
+def remove_load_rounding(trained: Any, start_values: Array, load_dtype: Any) -> Any:
+    """Return `start_values` plus the change that training made to their rounding to `load_dtype`."""
+    start = torch.tensor(start_values)
+    return start + (trained.cpu().float() - start.to(load_dtype).float())
+
+
 def get_update_tensors(
     model: Any, spec: AdapterSpec, start_tensors: Mapping[str, Array], load_dtypes: Mapping[str, str]
 ) -> dict[str, Any]:
@@ -79,15 +88,13 @@ def get_update_tensors(
     for name, key in normalize_names(tensors).items():
         dtype = getattr(torch, load_dtypes[name]) if name in load_dtypes else tensors[key].dtype
         if spec.dtype == "float32" and dtype.itemsize == 2:
-            start = torch.tensor(start_tensors[name])
-            tensors[key] = start + (tensors[key].cpu().float() - start.to(dtype).float())
+            tensors[key] = remove_load_rounding(tensors[key], start_tensors[name], dtype)
     return _round_to_spec(tensors, spec)
 
 
-def _check_lora_config(model: Any, spec: AdapterSpec) -> None:
-    config = model.peft_config[model.active_adapter].to_dict()
+def check_lora_config(config: Any, spec: AdapterSpec) -> None:
     with prefix_errors("the model's LoraConfig"):
-        check_config(json.loads(json.dumps(config, default=list)), spec)
+        check_config(json.loads(json.dumps(config.to_dict(), default=list)), spec)
 
 
 def export_checked_tensors(
@@ -99,14 +106,14 @@ def export_checked_tensors(
 ) -> dict[str, Any]:
     """Return a PeftModel's adapter; raise InvalidInputError if its tensors mean something else in `spec`."""
     check_adapter_active(model, model.active_adapter)
-    _check_lora_config(model, spec)
+    check_lora_config(model.peft_config[model.active_adapter], spec)
     check_base_model(model, spec, base_model_directory, allow_unchecked_model=allow_unchecked_model)
     return get_adapter_tensors(model, spec)
 
 
 def check_model(model: Any, spec: AdapterSpec, *, is_resumed: bool = False) -> None:
     """Raise InvalidInputError if the updates of a PeftModel would not meet `spec`, before any training."""
-    _check_lora_config(model, spec)
+    check_lora_config(model.peft_config[model.active_adapter], spec)
     tensors = get_adapter_tensors(model, spec)
     if is_resumed:
         tensors = _round_to_spec(tensors, spec)
@@ -159,3 +166,14 @@ def load_adapter_tensors(model: Any, tensors: Mapping[str, Array]) -> None:
                 f"the model has no tensor {name}. Apply torch.compile and other wrappers to the PeftModel, "
                 "not to its base model"
             )
+
+
+def load_adapter_checkpoint(model: Any, directory: str) -> None:
+    """Load a PeftModel's active adapter from a checkpoint, whose names can have wrappers' prefixes."""
+    subdirectory = "" if model.active_adapter == "default" else model.active_adapter
+    with prefix_errors(path := Path(directory, subdirectory, WEIGHTS_FILE)):
+        stored = load_file(path)
+        tensors = {name: stored[key].float().numpy() for name, key in normalize_names(stored).items()}
+        if names := normalize_names(_export_tensors(model)).keys() - tensors.keys():
+            raise InvalidInputError(f"the checkpoint lacks tensor {min(names)}")
+        load_adapter_tensors(model, tensors)

@@ -3,6 +3,7 @@
 import asyncio
 import atexit
 import os
+import sys
 import threading
 import time
 from collections.abc import Callable, Coroutine, Mapping
@@ -265,6 +266,11 @@ class Client:
                 model = build_payload(parent, replace(spec, dtype="float32"), output=buffer)
                 parents = [compute_fingerprint(model), *list_version_1_fingerprints(genesis, model)]
             payload = build_payload(adapter, spec, skip_checks=skip_checks, output=buffer)
+            if isinstance(adapter, Mapping) and "peft" in sys.modules and not skip_checks:
+                from fedvault.adapters.payload import PayloadLayout
+                from fedvault.adapters.source_models import check_source_model
+
+                check_source_model(PayloadLayout(spec).get_tensors(payload), spec)
         except InvalidInputError as error:
             raise InvalidInputError(f"{error}{tasks.describe_task_selection(session.ledger.head)}") from error
         origin = Origin(

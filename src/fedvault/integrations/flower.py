@@ -159,14 +159,15 @@ class _FlowerMember:
         with observer.observe_models() if observer else nullcontext():
             tensors = self._node.train(self._order_tensors(start), config)
         update = PayloadLayout(spec).get_tensors(build_payload(tensors, spec))
-        if not (observer and observer.check_update(update)):
-            if not self._allow_unchecked_model:
-                raise InvalidInputError(
-                    "the Flower client trained no PeftModel on the calling thread, so its model cannot be "
-                    "checked. Pass allow_unchecked_model=True if it uses the task's base model and "
-                    "LoraConfig, and loads and returns every array in the order of tensor_names"
-                )
-            _check_layer_order(self._tensor_names)
+        if observer and observer.check_update(update):
+            return observer.remove_load_rounding(update)
+        if not self._allow_unchecked_model:
+            raise InvalidInputError(
+                "the Flower client trained no PeftModel on the calling thread, so its model cannot be "
+                "checked. Pass allow_unchecked_model=True if it uses the task's base model and "
+                "LoraConfig, and loads and returns every array in the order of tensor_names"
+            )
+        _check_layer_order(self._tensor_names)
         return update
 
 

@@ -17,7 +17,12 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from fedvault.adapters.base_weights import STATISTICS_ADVICE, equals_after_rounding, get_running_statistics
 from fedvault.adapters.names import normalize_names
-from fedvault.adapters.peft_models import export_checked_tensors, get_adapter_parameters, get_adapter_tensors
+from fedvault.adapters.peft_models import (
+    export_checked_tensors,
+    get_adapter_parameters,
+    get_adapter_tensors,
+    remove_load_rounding,
+)
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.step_hooks import HookMonitor
@@ -179,3 +184,16 @@ class ModelObserver:
                     "the arrays in the order of tensor_names"
                 )
         return True
+
+    def remove_load_rounding(self, update: Tensors) -> Tensors:
+        """Return `update` without the rounding that loading `start` into a 16-bit adapter has added.
+
+        A tensor that the client or a mod has changed after the training stays as it is.
+        """
+        tensors, result = get_adapter_tensors(self._model, self._spec), dict(update)
+        for name, key in normalize_names(tensors).items():
+            trained = tensors[key]
+            is_rounded = self._spec.dtype == "float32" and trained.element_size() == 2
+            if is_rounded and np.array_equal(update[name], trained.float().cpu().numpy()):
+                result[name] = remove_load_rounding(trained, self._start[name], trained.dtype).numpy()
+        return result

@@ -68,11 +68,11 @@ def select_values(plan: Plan, current: dict[str, Any], script_values: dict[str, 
     return script_values | values
 
 
-def _find_streaming_trainer(state: Any) -> Any:
-    """Return the Trainer of `state` if its data set has no length. No event names the Trainer."""
+def find_trainer(state: Any) -> Any:
+    """Return the Trainer of `state`, or None. No event names the Trainer."""
     for item in gc.get_objects():
         if issubclass(type(item), Trainer) and getattr(item, "state", None) is state:
-            return None if item.train_dataset is None or has_length(item.train_dataset) else item
+            return item
     return None
 
 
@@ -92,7 +92,8 @@ def configure_length(args: Any, state: Any, last_round: int | None, steps_per_ro
     """Return whether `last_round` replaces the script's length. A stream's epoch has no known length."""
     if last_round is None:
         return False
-    if trainer := _find_streaming_trainer(state):
+    trainer = find_trainer(state)
+    if trainer and trainer.train_dataset is not None and not has_length(trainer.train_dataset):
         if steps_per_round is None:
             return False
         _stop_epoch_at_end_of_stream(trainer)

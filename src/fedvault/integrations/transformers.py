@@ -5,13 +5,19 @@ import os
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Literal
 
 import msgspec
 from transformers import TrainerCallback
 
 from fedvault.adapters.base_weights import check_base_model
-from fedvault.adapters.peft_models import check_model, get_update_tensors, unwrap_model
+from fedvault.adapters.peft_models import (
+    check_model,
+    get_update_tensors,
+    load_adapter_checkpoint,
+    unwrap_model,
+)
 from fedvault.client.results import Model
 from fedvault.errors import InvalidInputError
 from fedvault.formats.plans import Plan
@@ -128,6 +134,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         self._scheduler: Any = None
         self._interval_state: _IntervalState = "empty"
         self._origin_step = 0
+        # The steps of a round in the schedule. A stream keeps them after a proposal deletes plan.steps.
+        self._scheduled_steps: int | None = None
         # A second call of Trainer.train has a new TrainerState and the same optimizer.
         self._last_progress = Progress()
         self._evaluated_round: int | None = None
@@ -144,6 +152,9 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         if trainer_plan.configure_length(args, state, self.plan.last_round, self._steps_per_round):
             self._planned_last_round = self.plan.last_round
         self._has_own_scheduler = kwargs["lr_scheduler"] is not None
+        if hasattr(kwargs["model"], "_orig_mod") and (trainer := trainer_plan.find_trainer(state)):
+            # The Trainer saves only the adapter of a compiled model, but would look for the whole model.
+            trainer._load_from_checkpoint = partial(load_adapter_checkpoint, unwrap_model(trainer.model))
 
     def on_train_begin(
         self, args: Any, state: Any, control: Any, *, model: Any, optimizer: Any, **kwargs: Any
@@ -242,6 +253,9 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
                 return
             if self._interval_state == "empty":
                 self._interval_state = "whole"
+            if self._scheduled_steps and not (self._steps_per_round or self._schedule.steps_per_epoch):
+                # A pass through the stream can be longer, and must not reach the later rounds' rates.
+                self._follow_plan(state, min(self._round.progress.step_count, self._scheduled_steps - 1))
             if control.should_training_stop or (self._steps_per_round and self._is_at_boundary(state)):
                 self._end_interval(state, control)
             elif self._consortium.run_request(lambda participant: participant.deadline.is_update_due()):
@@ -434,10 +448,12 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
 
         So a member that was slow, absent or restarted has the same learning rate as the others.
         """
-        parent, steps = self._parent, self._steps_per_round or self._schedule.steps_per_epoch
+        parent = self._parent
+        steps = self._steps_per_round or self._schedule.steps_per_epoch or self._scheduled_steps
         last_round = self.plan.last_round or self._planned_last_round
         if not (steps and last_round) or self._is_finished():
             return
+        self._scheduled_steps = steps
         step = (parent.round_number - 1 - parent.abandoned_round_count) * steps + completed_step_count % steps
         step_count = (last_round - parent.abandoned_round_count) * steps
         self._schedule.align_position(step, step_count)

@@ -1,0 +1,51 @@
+"""Known issues of facts that only a member's home or its caller has."""
+
+from unittest import mock
+
+import pytest
+
+from fedvault import RefusedError, UnavailableError
+from fedvault.remote.shard_writer import Upload
+from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
+from tests.cluster.governance_support import execute_proposal
+from tests.cluster.harness import TIMEOUT
+from tests.known_issues.support import KnownIssueError, known_issue
+from tests.support.interrupted_submissions import CrashError
+
+MEMBER = "member-00"
+
+
+@known_issue
+def test_update_from_an_abandoned_model_that_names_the_current_parent_is_refused(cluster):
+    update = cluster.create_update(MEMBER, 2, cluster.run_round())
+    execute_proposal(cluster, "--rollback", 0)
+    client = cluster.get_client(MEMBER)
+    try:
+        client.submit_update(update, parent=client.get_model(), timeout=TIMEOUT)
+    except RefusedError as error:
+        assert error.code == "replay"
+        return
+    raise KnownIssueError("the update from the abandoned model is certified")
+
+
+@known_issue
+def test_crashed_uploads_from_fresh_homes_do_not_lock_the_member_out(cluster):
+    """Each job is killed after its upload, and the next starts without the home's record of it."""
+    complete_upload = Upload.complete
+
+    async def upload_and_crash(upload, config):
+        await complete_upload(upload, config)
+        raise CrashError
+
+    def submit_update(seed):
+        cluster.get_client(MEMBER).submit_update(cluster.create_update(MEMBER, seed), 1, timeout=TIMEOUT)
+
+    try:
+        # Spare nodes can take the shards of some further uploads.
+        for seed in range(2 * MAX_UNCERTIFIED_SHARDS_PER_MEMBER):
+            with mock.patch.object(Upload, "complete", upload_and_crash), pytest.raises(CrashError):
+                submit_update(seed)
+            cluster.delete_from_home(MEMBER, "training")
+    except (RefusedError, UnavailableError) as error:
+        assert error.code == "no_capacity"
+        raise KnownIssueError("the member misses the round") from error
