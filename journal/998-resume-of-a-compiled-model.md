@@ -6,8 +6,8 @@ Revises [874](874-wrong-training-that-stays-accepted.md).
 
 **How it showed.** The resume failed with "Can't find a checkpoint index".
 
-**Cause.** Transformers saves only the adapter of a compiled `PeftModel`, but loads it as a whole model.
+**Cause.** Transformers saves a compiled `PeftModel` as an adapter without its tensors, and loads it as a whole model.
 
-**Fix.** A callback that the constructor receives loads the adapter for that Trainer. PEFT's own loader would skip every tensor, because the saved names have the wrapper's prefix.
+**Fix.** A callback that the constructor receives makes that Trainer save and load the inner model's adapter. An earlier checkpoint, which lacks the tensors, is refused.
 
 **Test:** `test_trainer_of_a_compiled_model_resumes`.

@@ -10,6 +10,7 @@ import torch
 from fedvault.integrations.deadlines import Deadline
 from tests.integrations import training
 from tests.integrations.tasks import MEMBER
+from tests.integrations.test_schedules import TinyStream
 from tests.integrations.trainers import StepActions, assert_equal_tensors, copy_adapter, create_trainer
 
 
@@ -132,3 +133,10 @@ def test_trainer_of_a_compiled_model_resumes(create_task, tmp_path):
     assert not any(
         np.array_equal(recorder.adapters[0][name], parent[name]) for name in parent if "lora_B" in name
     )
+
+
+def test_resumed_round_has_a_whole_pass_through_its_stream(create_task, tmp_path):
+    """A pass has 4 steps, so the checkpoint has the first step of round 2."""
+    task = create_task(last_round=2)
+    recorder = crash_and_resume(task, tmp_path, 5, dataset=TinyStream(), max_steps=100)
+    assert (len(task.get_models(MEMBER)), len(recorder.adapters)) == (3, 4)

@@ -241,6 +241,8 @@ def test_schedule_free_optimizer_trains_from_each_parent(cluster, member, eval_s
     trainer.train(resume_from_checkpoint=True)
     resumed.assert_trained_rounds(1)
     assert compute_distance(member.copy_adapter(trainer.model), member.client.get_model().tensors) == 0
+    trainer.evaluate()
+    assert compute_distance(member.copy_adapter(trainer.model), member.client.get_model().tensors) == 0
 
 
 @pytest.mark.parametrize(("step", "message"), [(0, "before its first step"), (2, "after its step 2")])

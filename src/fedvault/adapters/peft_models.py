@@ -169,7 +169,7 @@ def load_adapter_tensors(model: Any, tensors: Mapping[str, Array]) -> None:
 
 
 def load_adapter_checkpoint(model: Any, directory: str) -> None:
-    """Load a PeftModel's active adapter from a checkpoint, whose names can have wrappers' prefixes."""
+    """Load a PeftModel's active adapter from a checkpoint. PEFT's loader would skip missing tensors."""
     subdirectory = "" if model.active_adapter == "default" else model.active_adapter
     with prefix_errors(path := Path(directory, subdirectory, WEIGHTS_FILE)):
         stored = load_file(path)

@@ -153,8 +153,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._planned_last_round = self.plan.last_round
         self._has_own_scheduler = kwargs["lr_scheduler"] is not None
         if hasattr(kwargs["model"], "_orig_mod") and (trainer := trainer_plan.find_trainer(state)):
-            # The Trainer saves only the adapter of a compiled model, but would look for the whole model.
-            trainer._load_from_checkpoint = partial(load_adapter_checkpoint, unwrap_model(trainer.model))
+            _checkpoint_inner_model(trainer)
 
     def on_train_begin(
         self, args: Any, state: Any, control: Any, *, model: Any, optimizer: Any, **kwargs: Any
@@ -292,7 +291,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             )
         # Even without a step, the adapter can have the momentum, or a schedule-free optimizer's copy.
         if not is_adapter_replaced:
-            self._load_parent(state, control)
+            # A later evaluation would move the adapter toward any copy that kept its offset.
+            self._load_parent(state, control, is_new_run=True)
         self._evaluation = None
         self._check_planned_end()
 
@@ -355,6 +355,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         # After an epoch that a deadline cut short, the Trainer resumes at another batch than it had reached.
         epoch_steps = None if self._steps_per_round else self._schedule.steps_per_epoch
         is_shifted = bool(epoch_steps and self._origin_step % epoch_steps and state.global_step % epoch_steps)
+        # After a stream's first pass, it skips the batches of every pass, and so the rest of this one.
+        is_shifted |= bool(self._origin_step and not (self._steps_per_round or epoch_steps))
         if is_current and progress.step_count and not self._is_finished():
             self._round.restore_frozen_tensors(parent.start_tensors)
             self._follow_plan(state, progress.step_count)
@@ -480,6 +482,13 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._consortium.run_request(
                 lambda participant: participant.report_metrics(round_number, metrics, self._example_count)
             )
+
+
+def _checkpoint_inner_model(trainer: Any) -> None:
+    """For a compiled PeftModel, the Trainer would save no tensor of the adapter, and load a whole model."""
+    model, save = unwrap_model(trainer.model), trainer._save
+    trainer._save = lambda directory=None, state_dict=None: save(directory, model.state_dict())
+    trainer._load_from_checkpoint = partial(load_adapter_checkpoint, model)
 
 
 def _count_examples(dataloader: Any, results: dict[str, Any]) -> int:
