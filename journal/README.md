@@ -537,5 +537,19 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [966](966-the-timeout-after-an-outage.md) | A short outage delayed a round with a lost input by 300 s | Holds |
 | [967](967-false-exclusions.md) | No audit can refute an exclusion as `unreadable` | Holds |
 | [968](968-refusals-and-delays-that-stay-open.md) | Refusals and delays of rounds that stay open | Holds |
+| [990](990-changed-quantized-base.md) | A quantized base that was changed in memory | Holds |
+| [991](991-merge-into-a-16-bit-pissa-base.md) | A small adapter merged into a 16-bit PiSSA or OLoRA base | Holds |
+| [992](992-hooks-that-restore-weights.md) | Hooks and callbacks that gradually restored earlier weights | Holds |
+| [993](993-mapping-with-another-alpha.md) | A mapping that was trained with another `lora_alpha` | Holds |
+| [994](994-base-rows-after-the-sixteenth.md) | A base that differed only after a tensor's 16th row | Holds |
+| [995](995-flower-client-that-trains-its-base.md) | A Flower client that also trained base weights | Holds |
+| [996](996-base-digest-after-a-fork.md) | A forked child hung in the base model's digest | Holds |
+| [997](997-flower-rounding-of-16-bit-adapters.md) | A Flower client submitted its parent's rounding | Holds |
+| [998](998-resume-of-a-compiled-model.md) | A Trainer could not resume a compiled model | Holds |
+| [999](999-stream-after-the-deletion-of-steps.md) | A stream's rate fell to 0 after `plan.steps` was deleted | Holds |
+| [1000](1000-replay-before-its-revocation.md) | The history checker accepted `replay` before the revocation | Holds |
+| [1001](1001-submissions-that-stay-open.md) | Three submissions that stay open | Holds |
+| [1002](1002-resume-within-a-stream.md) | A resume within a stream submitted a fraction of the round | Holds |
+| [1003](1003-evaluation-after-a-schedule-free-run.md) | An evaluation after a schedule-free run replaced the final model | Holds |
 | [1020](1020-contradictions-between-the-documents.md) | 28 contradictions between the documents | Holds |
 | [1021](1021-memory-limits-of-release-0-2.md) | The memory limits of release 0.2 | Holds |
