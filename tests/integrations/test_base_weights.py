@@ -60,7 +60,7 @@ def test_change_of_each_frozen_parameter_is_refused(tmp_path, class_name):
 
 @pytest.mark.parametrize("initializer", [True, "pissa"])
 def test_change_of_the_last_element_of_each_frozen_parameter_is_refused(tmp_path, monkeypatch, initializer):
-    monkeypatch.setattr(base_weights, "_CHUNK_ELEMENT_COUNT", 100)
+    monkeypatch.setattr(base_weights, "CHUNK_ELEMENT_COUNT", 100)
     base = save_base(tmp_path, "LlamaForCausalLM", DECODER)
     parameters = list(base.parameters())
     model, spec = pin_model(tmp_path, base, target_modules=["up_proj"], init_lora_weights=initializer)

@@ -10,8 +10,13 @@ import torch
 from fedvault.integrations.deadlines import Deadline
 from tests.integrations import training
 from tests.integrations.tasks import MEMBER
-from tests.integrations.test_schedules import TinyStream
-from tests.integrations.trainers import StepActions, assert_equal_tensors, copy_adapter, create_trainer
+from tests.integrations.trainers import (
+    StepActions,
+    TinyStream,
+    assert_equal_tensors,
+    copy_adapter,
+    create_trainer,
+)
 
 
 @pytest.fixture(scope="module")

@@ -12,7 +12,7 @@ from torch.optim.lr_scheduler import ConstantLR, CyclicLR, LambdaLR, LinearLR, O
 from fedvault import InvalidInputError
 from tests.integrations import training
 from tests.integrations.tasks import MEMBER
-from tests.integrations.trainers import StepActions, create_trainer
+from tests.integrations.trainers import StepActions, TinyStream, create_trainer
 
 LEARNING_RATE = 1e-3
 HYPERPARAMETERS = {"learning_rate": LEARNING_RATE}
@@ -188,14 +188,6 @@ def test_script_that_starts_after_a_change_of_the_schedule_follows_each_rounds_p
     with task.run_responding_peers():
         trainer.train()
     assert_factors(recorder, [0, 0.5, 1, 5 / 6, *(step / 8 for step in range(4, 8))])
-
-
-class TinyStream(torch.utils.data.IterableDataset):
-    pass_count = 0
-
-    def __iter__(self):
-        self.pass_count += 1
-        return iter(training.create_tiny_dataset())
 
 
 @pytest.mark.parametrize(("plan", "max_steps", "step_count"), [({}, 100, 8), ({"steps": 3}, 1, 6)])

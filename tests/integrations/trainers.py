@@ -3,12 +3,21 @@
 import time
 
 import numpy as np
+import torch
 from transformers import Trainer, TrainerCallback, TrainingArguments
 
 from fedvault.adapters.peft_models import get_adapter_tensors, unwrap_model
 from fedvault.integrations.transformers import FedvaultCallback
 from tests.cluster.harness import TIMEOUT
 from tests.integrations import training
+
+
+class TinyStream(torch.utils.data.IterableDataset):
+    pass_count = 0
+
+    def __iter__(self):
+        self.pass_count += 1
+        return iter(training.create_tiny_dataset())
 
 
 class StepActions(TrainerCallback):

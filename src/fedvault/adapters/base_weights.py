@@ -25,7 +25,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 
 # This bounds the memory of a comparison.
-_CHUNK_ELEMENT_COUNT = 2**22
+CHUNK_ELEMENT_COUNT = 2**22
 # The tolerances cover rounding to bfloat16 after float16, and float16's subnormal values.
 _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE = 2**-7, 2**-23
 _FLOAT_CODES = ("F16", "BF16", "F32", "F64")
@@ -176,7 +176,7 @@ def _has_equal_rows(item: _BaseParameter, stored: checkpoints.CheckpointTensor, 
     actual = item.values[: item.shape[0]]
     if item.rewrite:
         return item.rewrite.has_rows(actual, stored.path, key)
-    step = _CHUNK_ELEMENT_COUNT // max(1, math.prod(item.shape[1:])) + 1
+    step = CHUNK_ELEMENT_COUNT // max(1, math.prod(item.shape[1:])) + 1
     chunks = [slice(start, min(start + step, len(actual))) for start in range(0, len(actual), step)]
     with safe_open(stored.path, "pt") as file:
         return all(equals_after_rounding(actual[rows], file.get_slice(key)[rows]) for rows in chunks)
