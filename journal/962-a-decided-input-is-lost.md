@@ -10,7 +10,8 @@
 decision, so earlier ones end no round. A machine signs once the holders and its peers have failed for 300 s. A machine that cannot read
 the parent signs nothing, so restarted aggregators still wait for a store that is down altogether.
 
-The updates stay saved, and their outcome is `unused`. Readers may have seen the model, so the ledger refuses them again, and the client
+The updates stay saved, and their outcome is `unused`, or `excluded` for the lost one, which `round show` names.
+Readers may have seen the model, so the ledger refuses them again, and the client
 now looks for near copies whenever an earlier round had the same parent.
 
 **Test.** `tests/unit/ledger/test_ended_decisions.py`, `tests/cluster/test_ended_decisions.py`, two cases of `test_exclusions.py`, and

@@ -58,8 +58,9 @@ def test_rounds_continue_after_a_decided_input_is_lost(cluster, tmp_path):
     cluster.start(*nodes)
     start_faulty(cluster, shorten_decided_timeout, cluster.list_names("aggregator"))
     check_next_round(cluster, tmp_path, update)
-    records = cluster.get_client().list_records()
-    assert [item.member for item in records if item.kind == "exclusion"] == [LOST_MEMBER]
+    excluded = cluster.run_cli("round", "show", 1)["excluded"]
+    assert excluded == [{"member": LOST_MEMBER, "reason": "unreadable"}]
+    assert cluster.get_client(LOST_MEMBER).get_outcome(1, timeout=TIMEOUT).reason == "unreadable"
 
 
 def test_rounds_continue_after_the_aggregators_of_a_decided_round_are_replaced(create_cluster, tmp_path):

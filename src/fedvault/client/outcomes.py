@@ -59,6 +59,8 @@ class OutcomeReader:
             return UpdateOutcome(state.task, round_number, "rolled_back", ledger_index=state.end_index)
         if isinstance(record := (await self._ledger.get_record(state.end_index)).record, ModelRecord):
             return _find_manifest_outcome(head, record.attested.manifest, entry.member)
+        if entry.member in state.unreadable_members:
+            return UpdateOutcome(state.task, round_number, "excluded", reason="unreadable")
         return UpdateOutcome(state.task, round_number, "unused")
 
     async def get_outcome(self, round_number: int) -> UpdateOutcome:

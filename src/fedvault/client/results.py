@@ -332,6 +332,8 @@ class Round(_Result):
         ]
         model = manifest if manifest and manifest.fingerprint else None
         excluded = manifest.excluded if manifest else []
+        if manifest is None and state.phase == "ended":
+            excluded = [Exclusion(member, "unreadable") for member in state.unreadable_members]
         return cls(
             state.number,
             state.phase,
