@@ -15,7 +15,7 @@ from fedvault.remote.shard_writer import Upload
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.harness import TIMEOUT, wait_until, write_small_layout
 from tests.support.deferred_timeouts import defer_timeouts, defer_timeouts_to_stage
 from tests.support.interrupted_submissions import CrashError, submit_until_reserved
 from tests.support.storage import list_shard_files, locate_shards, set_node_states
@@ -116,6 +116,38 @@ def test_reserved_update_that_is_lost_yields_the_round_unless_its_request_may_be
     assert (caught.value.code, cluster.get_client().list_evidence()) == ("conflict", [])
 
 
+def test_home_signs_no_second_request_after_the_loss_of_the_shards_and_the_reservations(cluster):
+    first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
+    submit_until_reserved(cluster, MEMBER, first)
+    nodes, validators = cluster.list_names("storage"), cluster.list_names("validator")
+    cluster.wipe(*nodes)
+    cluster.stop(*validators)
+    for name in validators:
+        (path,) = cluster.get_data_directory(name).rglob("reservations*")
+        path.unlink()
+    cluster.start(*nodes, *validators)
+    refusal = get_refusal(cluster, second, 1)
+    assert refusal.code == "conflict" and get_fingerprint(cluster, first) in str(refusal)
+    certificate = cluster.get_client(MEMBER).submit_update(first, 1, timeout=TIMEOUT)
+    assert certificate.fingerprint == get_fingerprint(cluster, first)
+
+
+def test_copy_of_a_home_with_a_stale_head_gets_no_certificate_of_a_revoked_update(cluster):
+    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
+    stale_head = client.run(client.session.ledger.read_barrier(), TIMEOUT)
+    client.submit_update(update, 1, timeout=TIMEOUT)
+    client.revoke_update(1, "test", timeout=TIMEOUT)
+    cluster.delete_from_home(MEMBER, "signed")
+    ledger, stale_heads = cluster.get_client(MEMBER).session.ledger, [stale_head]
+    wait_for_head = ledger.wait_for_head
+
+    async def ask_lagging_validator_first(*arguments, **options):
+        return stale_heads.pop() if stale_heads else await wait_for_head(*arguments, **options)
+
+    with mock.patch.object(ledger, "wait_for_head", ask_lagging_validator_first):
+        assert get_refusal(cluster, update, 1).code == "replay"
+
+
 def test_reserved_update_is_not_certified_for_another_parent(cluster):
     """The home's record is as it would be after the ledger was restored, and round 1 got another parent."""
     home, (first, second) = (
@@ -192,6 +224,20 @@ def test_adapter_that_equals_its_parent_is_refused_and_leaves_the_round_free(clu
     with pytest.raises(InvalidInputError, match="untrained"):
         client.submit_update(tmp_path, 1, timeout=TIMEOUT)
     assert client.submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT).round_number == 1
+
+
+def test_rounded_parent_is_refused_in_a_16_bit_task(create_cluster, tmp_path):
+    layout = write_small_layout(tmp_path)
+    layout.write_text(layout.read_text().replace("float32", "float16"))
+    cluster = create_cluster(layout=layout)
+    parent, client = cluster.run_round(), cluster.get_client(MEMBER)
+    rounded = {name: values.astype("float16") for name, values in parent.tensors.items()}
+    for origin in ({"round_number": 2}, {"parent": parent}, {"parent": parent.tensors}):
+        with pytest.raises(InvalidInputError, match="untrained"):
+            client.submit_update(rounded, **origin, timeout=TIMEOUT)
+    assert (
+        client.submit_update(cluster.create_update(MEMBER, 2, parent), 2, timeout=TIMEOUT).round_number == 2
+    )
 
 
 @pytest.fixture

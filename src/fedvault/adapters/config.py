@@ -122,6 +122,11 @@ def check_initial_config(config: Mapping[str, Any]) -> None:
         raise InvalidInputError(
             f"field 'peft_type' is {json.dumps(config.get('peft_type'))}, expected \"LORA\""
         )
+    if _normalize_unset(config.get("kasa_config")) is not None:
+        raise InvalidInputError(
+            "field 'kasa_config' is set, expected null: KaSA changes the base weights at each load, so no "
+            "member's base model could be checked"
+        )
     initializer = config.get("init_lora_weights") or False
     if (
         initializer.lower() if isinstance(initializer, str) else initializer

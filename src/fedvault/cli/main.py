@@ -124,6 +124,11 @@ def run_command(arguments: Sequence[str]) -> int:
             raise
         _report_error(UnavailableError("interrupted"), arguments)
         return INTERRUPTED_EXIT_STATUS
+    except SystemExit as error:
+        # click exits with 1 for a closed pipe, and that status means that data failed a check.
+        if not isinstance(error.__context__, BrokenPipeError):
+            raise
+        return UnavailableError.exit_status
     except FedvaultError as error:
         return _report_error(error, arguments)
     except DurabilityError as error:

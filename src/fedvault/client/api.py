@@ -32,6 +32,7 @@ from fedvault.client import (
     tasks,
     training_rounds,
 )
+from fedvault.client.parents import check_rounded_parent
 from fedvault.client.session import Session
 from fedvault.client.stage_log import run_with_stage_log
 from fedvault.client.unchecked_submission import submit_unchecked_update
@@ -245,6 +246,7 @@ class Client:
         `skip_checks` signs and sends what the client would refuse; a second update then becomes evidence.
         `reference`, such as the id of a data set, is signed with the update. Every organization can read it.
         """
+        from fedvault.adapters.payload import PayloadLayout
         from fedvault.adapters.reader import build_payload
 
         if (round_number is None) == (parent is None):
@@ -267,10 +269,18 @@ class Client:
                 parents = [compute_fingerprint(model), *list_version_1_fingerprints(genesis, model)]
             payload = build_payload(adapter, spec, skip_checks=skip_checks, output=buffer)
             if isinstance(adapter, Mapping) and "peft" in sys.modules and not skip_checks:
-                from fedvault.adapters.payload import PayloadLayout
                 from fedvault.adapters.source_models import check_source_model
 
                 check_source_model(PayloadLayout(spec).get_tensors(payload), spec)
+            # A float32 parent is longer than `buffer`, so `payload` has not overwritten it.
+            if parent is not None and spec.dtype != "float32" and not skip_checks:
+                check_rounded_parent(
+                    spec,
+                    payload,
+                    parent.tensors
+                    if isinstance(parent, results.Model)
+                    else PayloadLayout(spec, "float32").get_tensors(model),
+                )
         except InvalidInputError as error:
             raise InvalidInputError(f"{error}{tasks.describe_task_selection(session.ledger.head)}") from error
         origin = Origin(

@@ -3,20 +3,31 @@
 An adapter does not name its parent, and nothing here infers it: only the callers' statements count.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from typing import TYPE_CHECKING
 
+from fedvault.client.blob_reads import read_model
 from fedvault.client.session import Session
 from fedvault.client.tasks import describe_task_selection
 from fedvault.client.updates import NewUpdate, convert_fingerprints
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.requests import FingerprintQuery, ModelRoundsQuery, RoundQuery
 from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
+from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.state import FingerprintEntry, RoundState, State
 from fedvault.home.signing_log import Reservation
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.ledger_client import Head, LedgerClient
+
+if TYPE_CHECKING:
+    from fedvault.adapters.payload import Array
+
+_UNTRAINED_ADVICE = (
+    "so it is untrained. PEFT saves an adapter with another name than 'default' in a subdirectory; "
+    "pass that one"
+)
 
 
 async def _list_model_rounds(
@@ -73,15 +84,34 @@ def check_reserved_parent(head: Head, reservation: Reservation) -> None:
         )
 
 
-def check_trained(session: Session, head: Head, update: NewUpdate) -> None:
-    """Raise InvalidInputError if `update` has exactly the values of the open round's parent."""
-    parent = head.state.round.parent
-    fingerprints = convert_fingerprints(session.genesis, session.definition.spec, update, "float32")
-    if parent and parent.fingerprint in fingerprints:
+def check_rounded_parent(spec: AdapterSpec, payload: memoryview, parent: Mapping[str, "Array"]) -> None:
+    """Raise InvalidInputError if `payload` has the values of `parent`, rounded to the spec's 16 bits."""
+    from fedvault.adapters.payload import PayloadLayout
+
+    tensors = PayloadLayout(spec).get_tensors(payload)
+    if all(
+        name in parent and values.tobytes() == parent[name].astype(values.dtype).tobytes()
+        for name, values in tensors.items()
+    ):
+        raise InvalidInputError(f"the adapter equals its parent in {spec.dtype}, {_UNTRAINED_ADVICE}")
+
+
+async def check_trained(session: Session, head: Head, update: NewUpdate) -> None:
+    """Raise InvalidInputError if `update` has the values of the open round's parent.
+
+    A caller that names the parent has its values, and has called `check_rounded_parent`.
+    """
+    from fedvault.adapters.payload import PayloadLayout
+
+    parent, spec = head.state.round.parent, session.definition.spec
+    assert parent is not None
+    if parent.fingerprint in convert_fingerprints(session.genesis, spec, update, "float32"):
         raise InvalidInputError(
-            f"the adapter equals its parent, model {parent.round_number}, so it is untrained. PEFT saves an "
-            "adapter with another name than 'default' in a subdirectory; pass that one"
+            f"the adapter equals its parent, model {parent.round_number}, {_UNTRAINED_ADVICE}"
         )
+    if spec.dtype != "float32" and not update.origin.parents:
+        model = await read_model(session, parent.round_number)
+        check_rounded_parent(spec, update.payload, PayloadLayout(spec, "float32").get_tensors(model.payload))
 
 
 async def check_named_parents(session: Session, head: Head, update: NewUpdate) -> None:

@@ -42,7 +42,9 @@ from fedvault.formats.state import UpdateEntry
 from fedvault.home.signing_log import (
     Reservation,
     StoredUpdate,
+    read_requested_fingerprint,
     read_reservation,
+    record_request,
     release_round,
     reserve_round,
 )
@@ -69,6 +71,11 @@ def _find_key_error(session: Session, head: Head) -> FedvaultError | None:
     return None
 
 
+def _may_use_stale_head(origin: Origin) -> bool:
+    """Return whether the origin limits the round, so that one validator's head suffices to select it."""
+    return origin.round_number is not None or origin.max_round is not None
+
+
 class Submission:
     """One update for one round. `signed` is the result of the last SIGN step."""
 
@@ -79,6 +86,8 @@ class Submission:
             session.home.name, round_number, update.fingerprints, lacks_parent=not update.origin.parents
         )
         self.signed: SignedUpdate | None = None
+        # A head that includes every commit before the call, if `head` need not.
+        self._barrier_head: Head | None = None
         self._is_record_sent, self._keeper = False, UpdateKeeper(session)
         # Whether the ledger has certified the update before, and whether the home has begun an upload.
         self._is_repeated_update = self._is_repeated_upload = False
@@ -111,7 +120,10 @@ class Submission:
                     self.state = replace(state, signing_context=context, failure=None)
                 case Step.CERTIFY:
                     if proof := await self._certify_update():
-                        return await self._confirm_saved(proof, None)
+                        # Another copy of the home may have had it certified, and it may be revoked since.
+                        head = self._barrier_head
+                        is_earlier = head and proof.ledger_index < head.state.record_count
+                        return await self._confirm_saved(proof, head if is_earlier else None)
 
     async def _confirm_saved(self, proof: RecordProof, head: Head | None) -> Certificate:
         encoded = self.signed.encoded if self.signed else None
@@ -204,7 +216,7 @@ class Submission:
             # The other checks have preceded the reservation.
             check_reserved_parent(head, reservation)
         else:
-            check_trained(session, head, update)
+            await check_trained(session, head, update)
             await check_named_parents(session, head, update)
             await check_near_copies(session, head, update.payload)
         log = TrainingLog(session.home, self.ledger.task)
@@ -215,6 +227,7 @@ class Submission:
         """Reserve the round in the home, and then at the validators. Raise RefusedError for a conflict."""
         home, fingerprint = self.session.home, self.update.fingerprint
         if not is_dry_run:
+            self._check_requested(read_requested_fingerprint(home, self.round_id))
             holders = list_holders(item for _, item in sorted(signed.upload.receipts.items()))
             stored = StoredUpdate(signed.encoded.statement, holders, signed.encoded.reference)
             if (reserved := read_reservation(home, self.round_id)) is None:
@@ -233,6 +246,18 @@ class Submission:
             raise RefusedError(
                 f"an earlier call, or another copy of the submit key of {self.state.member!r}, has reserved "
                 f"round {self.round_id} for another update; submit that adapter, or wait for the next round",
+                "conflict",
+            )
+        if not is_dry_run:
+            self._check_requested(await asyncio.to_thread(record_request, home, self.round_id, fingerprint))
+
+    def _check_requested(self, requested: bytes | None) -> None:
+        """Validators that were emptied or replaced lack the reservation of the home's earlier request."""
+        if requested and requested != self.update.fingerprint:
+            release_round(self.session.home, self.round_id, self.update.fingerprint)
+            raise RefusedError(
+                f"this home has already signed update {requested.hex()} for round {self.round_id}; submit "
+                "that adapter again, or wait for the next round",
                 "conflict",
             )
 
@@ -256,7 +281,11 @@ class Submission:
             # The earlier certificate may have been revoked during the upload.
             await check_earlier_use(self.session, self.head, self.update)
             set_stage(RESERVATION_STAGE, "no_quorum")
-        await self.reserve_round(signed, is_dry_run=False)
+        async with start_tasks(self.reserve_round(signed, is_dry_run=False)) as (reservation,):
+            if self._barrier_head is None and _may_use_stale_head(self.update.origin):
+                self._barrier_head = await self.ledger.read_barrier()
+                set_stage(RESERVATION_STAGE, "no_quorum")
+            await reservation
 
     async def _certify_update(self) -> RecordProof | None:
         """Return None after a failure, which `state` then has."""
@@ -283,7 +312,7 @@ async def _read_sufficient_head(ledger: LedgerClient, origin: Origin) -> Head:
 
     A rollback ends the round, so any head in which a round is open has all rollbacks that precede it.
     """
-    if origin.round_number is not None or origin.max_round is not None:
+    if _may_use_stale_head(origin):
         head = await ledger.wait_for_head(ledger.head.header.height)
         current = head.state.round
         if not origin.parents or (current.number == origin.max_round and origin.names_parent_of(current)):

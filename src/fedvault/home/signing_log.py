@@ -45,6 +45,11 @@ def _get_path(home: Home, round_id: RoundId) -> Path:
     return home.directory / "signed" / home.genesis.consortium_id.hex()[:16] / format_round_id(round_id)
 
 
+def _get_request_path(home: Home, round_id: RoundId) -> Path:
+    path = _get_path(home, round_id)
+    return path.parent.with_name(f"request-{path.parent.name}-{path.name}")
+
+
 def _encode_reservation(reservation: Reservation) -> bytes:
     lines = [reservation.fingerprint]
     if reservation.stored:
@@ -65,7 +70,10 @@ def _decode_reservation(data: bytes) -> Reservation | None:
 
 def read_reservation(home: Home, round_id: RoundId) -> Reservation | None:
     """A damaged file counts as absent, as in a restored home: the validators have the reservation too."""
-    path = _get_path(home, round_id)
+    return _read_file(_get_path(home, round_id))
+
+
+def _read_file(path: Path) -> Reservation | None:
     try:
         return _decode_reservation(path.read_bytes().strip())
     except (FileNotFoundError, NotADirectoryError):
@@ -86,14 +94,29 @@ def reserve_round(
 
     Processes that share the home agree on the result.
     """
-    path, data = _get_path(home, round_id), _encode_reservation(Reservation(fingerprint, stored))
+    return _create_file(_get_path(home, round_id), Reservation(fingerprint, stored))
+
+
+def read_requested_fingerprint(home: Home, round_id: RoundId) -> bytes | None:
+    """Return the update whose certification request for the round this home may have signed."""
+    request = _read_file(_get_request_path(home, round_id))
+    return request.fingerprint if request else None
+
+
+def record_request(home: Home, round_id: RoundId, fingerprint: bytes) -> bytes:
+    """Like `reserve_round`, just before a certification request is signed. No release deletes this record."""
+    return _create_file(_get_request_path(home, round_id), Reservation(fingerprint)).fingerprint
+
+
+def _create_file(path: Path, new_reservation: Reservation) -> Reservation:
+    data = _encode_reservation(new_reservation)
     # Another process may release the round meanwhile.
-    while (reservation := read_reservation(home, round_id)) is None:
+    while (reservation := _read_file(path)) is None:
         try:
             create_directory(path.parent)
             with suppress(FileExistsError):
                 write_file(path, data, overwrite=False)
-            if read_reservation(home, round_id) is None and os.path.lexists(path):
+            if _read_file(path) is None and os.path.lexists(path):
                 logger.warning("replacing the damaged file %s", path)
                 write_file(path, data)
         except (OSError, DurabilityError) as error:

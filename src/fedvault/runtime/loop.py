@@ -52,8 +52,16 @@ def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, A
     loop.default_exception_handler(context)
 
 
+def _open_standard_descriptors() -> None:
+    """libuv aborts the process when it closes a descriptor below 3, which it gets if one of them is free."""
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) < 3:
+        os.set_inheritable(descriptor, True)
+    os.close(descriptor)
+
+
 def create_event_loop() -> asyncio.AbstractEventLoop:
     """Return a new event loop on which an uncaught DurabilityError stops the process."""
+    _open_standard_descriptors()
     loop = uvloop.new_event_loop()
     loop.set_exception_handler(_handle_loop_exception)
     return loop

@@ -294,6 +294,12 @@ def test_model_with_an_irreproducible_initializer_is_refused(adapter, initialize
         create_spec(adapter)
 
 
+def test_model_with_kasa_is_refused(adapter):
+    write_config(adapter, kasa_config={"beta": 1e-4})
+    with pytest.raises(InvalidInputError, match="KaSA changes the base weights"):
+        create_spec(adapter)
+
+
 def test_existing_spec_with_an_irreproducible_initializer_accepts_updates(adapter):
     write_config(adapter, init_lora_weights="lora_ga")
     spec = AdapterSpec(SPEC.dtype, SPEC.tensors, (adapter / CONFIG_FILE).read_text())

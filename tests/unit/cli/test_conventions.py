@@ -143,3 +143,19 @@ def test_standard_output_on_a_full_disk_gives_the_status_of_a_temporary_error(tm
         command = [sys.executable, "-m", "fedvault", "fingerprint", tmp_path, *options]
         result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
     assert (result.returncode, result.stderr) == (4, "Error: [Errno 28] No space left on device\n")
+
+
+def test_closed_pipe_exits_with_4(tmp_path):
+    spec, payload = create_spec(SMALL_MODEL)
+    save_adapter(tmp_path, payload, spec)
+    with subprocess.Popen(["true"], stdin=subprocess.PIPE) as reader:
+        reader.wait()
+        command = [sys.executable, "-m", "fedvault", "fingerprint", tmp_path]
+        result = subprocess.run(command, stdout=reader.stdin, stderr=subprocess.PIPE, text=True)
+    assert (result.returncode, result.stderr) == (4, "")
+
+
+@pytest.mark.parametrize("descriptor", [0, 1, 2])
+def test_event_loop_closes_in_a_process_without_a_standard_descriptor(descriptor):
+    script = f"import os, fedvault.runtime.loop as m; os.close({descriptor}); m.create_event_loop().close()"
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 0
