@@ -61,6 +61,13 @@ class LazyGroup(click.Group):
             )
         return super().parse_args(ctx, args)
 
+    def invoke(self, ctx: click.Context) -> object:
+        try:
+            return super().invoke(ctx)
+        except BrokenPipeError as error:
+            # click would exit with 1, which means that data failed a check.
+            raise UnavailableError(str(error)) from error
+
     def list_commands(self, ctx: click.Context) -> list[str]:
         return sorted(COMMANDS)
 
@@ -124,11 +131,6 @@ def run_command(arguments: Sequence[str]) -> int:
             raise
         _report_error(UnavailableError("interrupted"), arguments)
         return INTERRUPTED_EXIT_STATUS
-    except SystemExit as error:
-        # click exits with 1 for a closed pipe, and that status means that data failed a check.
-        if not isinstance(error.__context__, BrokenPipeError):
-            raise
-        return UnavailableError.exit_status
     except FedvaultError as error:
         return _report_error(error, arguments)
     except DurabilityError as error:

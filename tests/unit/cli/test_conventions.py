@@ -152,7 +152,7 @@ def test_closed_pipe_exits_with_4(tmp_path):
         reader.wait()
         command = [sys.executable, "-m", "fedvault", "fingerprint", tmp_path]
         result = subprocess.run(command, stdout=reader.stdin, stderr=subprocess.PIPE, text=True)
-    assert (result.returncode, result.stderr) == (4, "")
+    assert (result.returncode, result.stderr) == (4, "Error: [Errno 32] Broken pipe\n")
 
 
 @pytest.mark.parametrize("descriptor", [0, 1, 2])
