@@ -551,5 +551,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1001](1001-submissions-that-stay-open.md) | Three submissions that stay open | Holds |
 | [1002](1002-resume-within-a-stream.md) | A resume within a stream submitted a fraction of the round | Holds |
 | [1003](1003-evaluation-after-a-schedule-free-run.md) | An evaluation after a schedule-free run replaced the final model | Holds |
+| [1004](1004-second-request-after-lost-reservations.md) | A correct member could sign two requests for a round | Holds |
+| [1005](1005-certificate-of-a-revoked-update.md) | A copy of a home got the certificate of a revoked update | Holds |
+| [1006](1006-untrained-16-bit-adapter.md) | A 16-bit task saved an untrained adapter | Holds |
+| [1007](1007-closed-standard-streams.md) | False exit statuses with closed standard streams | Holds |
+| [1008](1008-kasa-in-model-0.md) | A task with KaSA refused every correct model | Holds |
 | [1020](1020-contradictions-between-the-documents.md) | 28 contradictions between the documents | Holds |
 | [1021](1021-memory-limits-of-release-0-2.md) | The memory limits of release 0.2 | Holds |
