@@ -14,7 +14,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 from transformers import LlamaConfig, LlamaForCausalLM
 
 from fedvault import InvalidInputError
-from fedvault.adapters.peft_models import load_adapter_tensors
+from fedvault.adapters.peft_models import get_adapter_parameters, load_adapter_tensors
 from fedvault.cli.model_options import load_pinned_model
 from fedvault.integrations.flower import run_flower_client
 from fedvault.integrations.model_observer import ModelObserver
@@ -129,6 +129,25 @@ def test_16_bit_adapter_does_not_submit_the_rounding_of_its_parent(cluster):
     update = cluster.get_client().get_update(parent.next_round, MEMBER).tensors
     for name, values in parent.tensors.items():
         assert np.array_equal(update[name], values) == ("lora_A" in name)
+
+
+def test_slow_weights_of_an_earlier_round_move_to_the_received_weights(cluster):
+    model, parent = training.load_tiny_model(), cluster.get_client().get_model()
+    load_adapter_tensors(model, parent.tensors)
+    parameters = get_adapter_parameters(model)
+    optimizer = torch.optim.SGD(parameters)
+    for parameter in parameters:
+        optimizer.state[parameter] = {"slow": 0.9 * parameter.detach(), "moment": torch.ones_like(parameter)}
+    with ModelObserver(parent.spec, parent.tensors, None).observe_models():
+        model(torch.arange(4)[None])
+        optimizer.step()
+        received = [parameter.detach().clone() for parameter in parameters]
+        for parameter in parameters:
+            parameter.detach().mul_(1.01)
+        optimizer.step()
+    for parameter, values in zip(parameters, received, strict=True):
+        assert torch.equal(optimizer.state[parameter]["slow"], values)
+        assert optimizer.state[parameter]["moment"].eq(1).all()
 
 
 def test_client_is_called_once_per_round(cluster):

@@ -25,6 +25,7 @@ from fedvault.adapters.peft_models import (
 )
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
+from fedvault.integrations.optimizers import reset_weight_copies
 from fedvault.integrations.step_hooks import HookMonitor
 from fedvault.integrations.updates import Tensors
 
@@ -102,7 +103,7 @@ class ModelObserver:
     @contextmanager
     def observe_models(self, *, needs_gradients: bool = True) -> Iterator[None]:
         """Check each PeftModel when any part of its adapter first runs on this thread."""
-        seen_modules, thread_id = WeakSet[Any](), threading.get_ident()
+        seen_modules, seen_optimizers, thread_id = WeakSet[Any](), WeakSet[Any](), threading.get_ident()
 
         def check_module(module: Any, inputs: Any) -> None:
             if torch.compiler.is_compiling() or threading.get_ident() != thread_id:
@@ -134,16 +135,20 @@ class ModelObserver:
                     }
                     handle.remove()
 
-        def wrap_hooks(optimizer: Any, *arguments: Any) -> None:
-            if self._model is None or self._allow_unchecked_model or threading.get_ident() != thread_id:
+        def prepare_step(optimizer: Any, *arguments: Any) -> None:
+            if self._model is None or threading.get_ident() != thread_id:
                 return
-            self._hook_monitor = self._hook_monitor or HookMonitor(get_adapter_parameters(self._model))
-            self._hook_monitor.wrap_hooks(optimizer, wrap_hooks)
+            if optimizer not in seen_optimizers:
+                seen_optimizers.add(optimizer)
+                reset_weight_copies(optimizer, get_adapter_parameters(self._model))
+            if not self._allow_unchecked_model:
+                self._hook_monitor = self._hook_monitor or HookMonitor(get_adapter_parameters(self._model))
+                self._hook_monitor.wrap_hooks(optimizer, prepare_step)
 
         try:
             with (
                 register_module_forward_pre_hook(check_module) as handle,
-                register_optimizer_step_pre_hook(wrap_hooks),
+                register_optimizer_step_pre_hook(prepare_step),
             ):
                 yield
         finally:

@@ -191,3 +191,11 @@ def move_weight_copies(
     yield
     for parameter, value, offset in copies:
         value.detach().copy_(parameter.detach().to(value.device) + offset)
+
+
+def reset_weight_copies(optimizer: Any, parameters: Sequence[Any]) -> None:
+    """Set each copy of the weights in optimizer.state to `parameters`, which the caller has replaced."""
+    keys = find_weight_copy_keys(optimizer, parameters)
+    for key, parameter, value in _list_state_tensors(optimizer, parameters):
+        if key in keys:
+            value.detach().copy_(parameter.detach())
