@@ -556,5 +556,6 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1006](1006-untrained-16-bit-adapter.md) | A 16-bit task saved an untrained adapter | Holds |
 | [1007](1007-closed-standard-streams.md) | False exit statuses with closed standard streams | Holds |
 | [1008](1008-kasa-in-model-0.md) | A task with KaSA refused every correct model | Holds |
+| [1009](1009-slow-weights-in-a-flower-client.md) | A Flower client kept an earlier round's slow weights | Holds |
 | [1020](1020-contradictions-between-the-documents.md) | 28 contradictions between the documents | Holds |
 | [1021](1021-memory-limits-of-release-0-2.md) | The memory limits of release 0.2 | Holds |
