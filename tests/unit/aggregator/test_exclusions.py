@@ -6,17 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.coordination import jobs
-from fedvault.coordination.inputs import (
-    DECIDED_INPUT_SECONDS,
-    OUTAGE_SECONDS,
-    RECOVERY_SECONDS,
-    UNREADABLE_SECONDS,
-)
 from fedvault.formats.encoding import Tag
 from tests.support.consortium import get_key
 from tests.support.coordinated_round import Round, find_signature_time
 
 MEMBER = "member-00"
+# The timeouts of docs/limits.md. An import of the product's constants would accept any value.
+UNREADABLE_SECONDS, RECOVERY_SECONDS, OUTAGE_SECONDS, DECIDED_INPUT_SECONDS = 15, 75, 300, 300
 
 
 def create_round_with_two_liars(member_count):

@@ -189,6 +189,5 @@ def test_other_validators_do_not_multiply_a_members_pending_records(harness):
     """member-01 gives each other validator a full quota of different valid records, which it forwards."""
     limit = settings.MAX_PENDING_RECORDS_PER_SENDER
     counts = [forward_restarts(harness, forwarder, "member-01", limit) for forwarder in range(2, 10)]
-    share = settings.MAX_BACKLOG_RECORDS // settings.FORWARDER_SHARE_DIVISOR
-    assert counts == [limit, *(2 * limit + index * share for index in range(7))]
+    assert counts == [256, *(512 + 16 * index for index in range(7))]
     assert forward_restarts(harness, 1, "member-02", 1) == counts[-1] + 1
