@@ -84,15 +84,28 @@ class Changes:
             ),
         ]
         members = self.generator.sample(self.honest_members, len(self.honest_members))
+        keeps_models = [self._abandons_no_model(change) for change in changes]
         try:
             self._pass_proposal([*changes, *pinned], *members)
         except RefusedError as error:
-            if "changed the latest model" not in str(error):
+            if "changed the latest model" not in str(error) or not any(
+                has_kept and not self._abandons_no_model(change)
+                for change, has_kept in zip(changes, keeps_models, strict=True)
+            ):
                 raise
             # A new model has outdated a rollback to the latest one. The second draft abandons that model.
             self._withdraw_proposals(members[0])
             self._pass_proposal([*changes, *pinned], *members)
         return self.system.read_head()
+
+    def _abandons_no_model(self, change):
+        """Return whether `change` is a rollback to the latest model, or to a later, abandoned one."""
+        if not isinstance(change, formats.RollBack):
+            return False
+        return (
+            self.system.read_head().for_task(change.task).state.round.parent.round_number
+            <= change.round_number
+        )
 
     def _pass_proposal(self, changes, proposer, *approvers):
         status = self._run_as(proposer, proposals.submit_proposal, changes, "history", accepts_risks=True)
