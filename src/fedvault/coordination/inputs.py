@@ -194,10 +194,13 @@ class InputTable:
             self._running.pop((member, job.slices, uses_peers), None)
         self._update_queues(member, [job.slices])
 
-    def add_read_failure(self, job: ReadInput, now: float, wait_seconds: float = 0.0) -> None:
+    def add_read_failure(
+        self, job: ReadInput, now: float, wait_seconds: float = 0.0, progress_seconds: float = 0.0
+    ) -> None:
         """The attempt sent its last request `wait_seconds` ago. Until then it may have made progress.
 
-        An announced update is read again once it is certified.
+        The slices that it has read postpone the exclusion by `progress_seconds`, at most by the time that has
+        passed. An announced update is read again once it is certified.
         """
         key = job.statement.member, job.slices
         if self._is_outdated(job) or (start_time := self._running.pop((*key, job.uses_peers), None)) is None:
@@ -205,6 +208,9 @@ class InputTable:
         if not self.is_certified(job.statement.member):
             return
         read = self._failing.setdefault(key, _FailingRead(now - wait_seconds))
+        if progress_seconds:
+            timer_start_time = max(read.first_failure_time, min(self._close_time, now))
+            read.first_failure_time = min(timer_start_time + progress_seconds, now)
         attempts = read.peers if job.uses_peers else read.holders
         attempts.next_time, attempts.failed_start_time = math.inf, start_time
         if not job.uses_peers:

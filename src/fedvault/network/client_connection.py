@@ -295,7 +295,7 @@ class ClientConnection(ControlConnection):
         self, call: PendingCall, timeout: float, min_byte_rate: float, previous_bytes: int
     ) -> None:
         """Only the bodies in progress at the first deadline extend it, so a server cannot starve one call."""
-        if call.body_bytes and min_byte_rate < math.inf:
+        if min_byte_rate < math.inf:
             for connection in (self, *self.data_connections.values()):
                 connection.read_below_watermark()
             delivered_bytes = self._count_delivered_bytes()

@@ -174,8 +174,8 @@ class ConnectionPool:
         reply or (with code `timeout`) after `timeout` seconds. A call is repeated only if it has no `body`
         and the server refuses the key while another is untried.
 
-        The `timeout` of a call with a body starts again if the server's bodies, which share one queue, have
-        advanced at `min_byte_rate` during it.
+        The `timeout` starts again if the server's bodies, which share one queue, have advanced at
+        `min_byte_rate` during it. They also delay a reply without a body.
         """
         payload = frames.encode_message(request)
         deadline = None if timeout is None else asyncio.get_running_loop().time() + timeout

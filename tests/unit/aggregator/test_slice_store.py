@@ -101,3 +101,12 @@ def test_rounds_of_all_tasks_share_the_memory_limit(tmp_path):
             assert first.get("a") is data and second.get("b") is not data and second.get("b") == data
         second.put("c", data)
         assert second.get("c") is data
+
+
+def test_closed_store_takes_nothing_from_the_budget(tmp_path):
+    """A cancelled read can decode one more slice after its round has ended."""
+    budget = slice_store.MemoryBudget(SLICE_BYTES)
+    closed_store = slice_store.SliceStore(tmp_path, budget)
+    closed_store.close()
+    closed_store.put(0, memoryview(SLICES[0]))
+    assert budget.has_room(SLICE_BYTES)

@@ -98,3 +98,18 @@ def test_slow_aggregator_gets_no_extension():
         return PeerReader(*arguments, Peers(1, (HOLDER,)))
 
     assert run_reads(2 * MIN_HOLDER_BYTES_PER_SECOND, create_reader=create_reader) == [TIMEOUT]
+
+
+@pytest.mark.parametrize(("byte_rate", "expected_range"), [(10_000, range(120, 141)), (1, range(20, 21))])
+def test_request_for_a_table_waits_for_the_bodies_before_it(byte_rate, expected_range):
+    async def run():
+        pool = ConnectionPool(CLIENT_KEY)
+        reader = ShardReader(Transfers(pool), b"")
+        reader.wrap_request = lambda *_: Echo()
+        reads = [reader.request_shard(Source(0, HOLDER), SimpleNamespace(), size) for size in (BODY_BYTES, 0)]
+        async with start_tasks(*reads, send_replies(pool, byte_rate, BODY_BYTES, min)) as tasks:
+            with pytest.raises(UnavailableError, match="no reply"):
+                await tasks[1]
+            return round(read_loop_time())
+
+    assert run_in_virtual_time(run())[0] in expected_range

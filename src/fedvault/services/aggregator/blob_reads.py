@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from itertools import count
 
 from fedvault.coordination.view import RoundView
+from fedvault.errors import FedvaultError
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.shard_reader import BlobSource, get_endpoints
@@ -32,11 +33,21 @@ async def update_holders(context: AggregatorContext, source: BlobSource) -> None
 
 
 class BlobRead:
-    """One attempt to read `source` from `peers`, or else from its holders."""
+    """One attempt to read `source` from `peers`, or else from its holders.
+
+    An attempt that `is_retry` assumes a slow or unstable link: it requests the table before the chunks, and
+    one stripe in each request. `completed_indexes` has the slices that it has read, also after a failure.
+    """
 
     def __init__(
-        self, context: AggregatorContext, workers: RoundWorkers, source: BlobSource, peers: Peers | None
+        self,
+        context: AggregatorContext,
+        workers: RoundWorkers,
+        source: BlobSource,
+        peers: Peers | None,
+        is_retry: bool,
     ) -> None:
+        self._is_retry, self.completed_indexes = is_retry, set[int]()
         self._context, self._workers, self._source, self._peers = context, workers, source, peers
         self._id, self._reader = (
             next(_read_ids),
@@ -65,35 +76,52 @@ class BlobRead:
         cipher.verify_fingerprint(table.hashes, fingerprint)
         return table
 
-    async def _wait_for_outcome(self, call: "asyncio.Future[ReadOutcome]") -> ReadOutcome:
+    async def _wait_for_outcome(
+        self, call: "asyncio.Future[ReadOutcome]", measurements: dict[int, InputMeasurement]
+    ) -> FedvaultError | None:
+        """Return the worker's error. Raising it would cancel the other workers, and lose their results."""
         outcome = await call
+        measurements.update(outcome.measurements)
+        self.completed_indexes.update(outcome.measurements)
         for observe in outcome.observations:
             observe(self._context.downloads.health)
         if outcome.error:
             self._reader.request_time = max(self._reader.request_time, outcome.request_time)
-            raise outcome.error
-        return outcome
+        return outcome.error
 
     async def read_slices(
-        self, indexes: Iterable[int], cipher: BlobCipher, fingerprint: bytes, update: UpdateKey | None
+        self,
+        indexes: Iterable[int],
+        cipher: BlobCipher,
+        fingerprint: bytes,
+        update: UpdateKey | None,
+        measurements: dict[int, InputMeasurement],
     ) -> dict[int, InputMeasurement]:
         """Give the workers the ascending `indexes` of `update`, or else of the parent; raise FedvaultError.
 
-        The chunks are requested beside the table, whose error takes precedence.
+        Only the slices that `measurements` lacks are read. Add them to it, also on failure, and return it.
+        The table's error takes precedence.
         """
-        workers, request = self._workers, ReadRequest(self._source.blob, cipher, update, self._peers)
+        if self._is_retry:
+            await self.load_table(cipher, fingerprint)
+        workers, missing = self._workers, [index for index in indexes if index not in measurements]
+        request = ReadRequest(self._source.blob, cipher, update, self._peers, self._is_retry)
         self._calls = {
             worker_index: workers.submit_call(
                 worker_index, ReadingWorkspace.read_slices, part, self._id, request, self._state
             )
-            for worker_index, part in workers.split_slices(indexes).items()
+            for worker_index, part in workers.split_slices(missing).items()
         }
         try:
             table = await self.load_table(cipher, fingerprint)
             for worker_index in self._calls:
                 workers.submit_call(worker_index, ReadingWorkspace.set_table, self._id, table)
-            outcomes = await gather_all(map(self._wait_for_outcome, self._calls.values()))
+            errors = await gather_all(
+                self._wait_for_outcome(call, measurements) for call in self._calls.values()
+            )
         finally:
             calls, self._calls = self._calls, {}
             await cancel_tasks(calls.values())
-        return {index: item for outcome in outcomes for index, item in outcome.measurements.items()}
+        if error := next(filter(None, errors), None):
+            raise error
+        return measurements

@@ -12,12 +12,14 @@ from fedvault.coordination.view import RoundView
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.statements import Statement
 from fedvault.remote.shard_reader import BlobSource, get_endpoints
+from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND
 from fedvault.runtime.tasks import cancel_tasks
 from fedvault.services.aggregator.blob_reads import BlobRead, find_peers, update_holders
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.round_workers import RoundWorkers
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import InvalidBlobError, ShardHashError
+from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedTable, verify_table
 
 
@@ -36,11 +38,15 @@ class _Batch:
 
 @dataclass(slots=True)
 class _Update:
-    """`batches` has the latest attempt for each partition's slices, from the holders and from the peers."""
+    """`batches` has the latest attempt for each partition's slices, from the holders and from the peers.
+
+    `measurements` has the slices that any attempt has read.
+    """
 
     source: BlobSource
     cipher: BlobCipher | None = None
     batches: dict[tuple[range, bool], _Batch] = field(default_factory=dict)
+    measurements: dict[int, InputMeasurement] = field(default_factory=dict)
 
 
 class InputReader:
@@ -89,6 +95,14 @@ class InputReader:
         batch = self._find_batch(job)
         return time.monotonic() - batch.read.request_time if batch and batch.read else 0.0
 
+    def compute_progress_seconds(self, job: ReadInput) -> float:
+        """Return the time that a holder may take for the slices that the job's latest attempt has read."""
+        batch = self._find_batch(job)
+        if job.uses_peers or not (batch and batch.read):
+            return 0.0
+        slice_count = len(batch.read.completed_indexes.intersection(job.slices))
+        return slice_count * Geometry(job.statement.blob.header).chunk_bytes / MIN_HOLDER_BYTES_PER_SECOND
+
     async def _read_batch(
         self, batch: _Batch, job: ReadInput, view: RoundView
     ) -> dict[int, InputMeasurement]:
@@ -100,11 +114,13 @@ class InputReader:
             (content_key,) = await context.keyring.wait_for_content_keys(context.ledger, statement)
             update.cipher = BlobCipher(context.home.genesis.consortium_id, statement.blob.header, content_key)
         peers = find_peers(view, job.slices) if job.uses_peers else None
-        batch.read = BlobRead(context, self._workers, update.source, peers)
+        batch.read = BlobRead(context, self._workers, update.source, peers, job.is_retry)
         batch.update_read()
         indexes = sorted(index for slices in batch.priorities for index in slices)
         key = statement.member, statement.fingerprint
-        return await batch.read.read_slices(indexes, update.cipher, statement.fingerprint, key)
+        return await batch.read.read_slices(
+            indexes, update.cipher, statement.fingerprint, key, update.measurements
+        )
 
     def _join_batch(self, job: ReadInput, view: RoundView) -> _Batch:
         """A retry is alone, so that one partition's missing stripes fail no other partition twice."""

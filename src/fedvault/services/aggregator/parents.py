@@ -92,13 +92,15 @@ class ParentLoader:
         cipher = await context.keyring.wait_for_model_cipher(
             context.ledger, model.blob.header, model.key_generation
         )
-        read = BlobRead(context, self._workers, source, peers)
+        read = BlobRead(context, self._workers, source, peers, self._is_retry)
         if indexes := [index for index in slices if index in self._known and index not in self._loaded]:
             table = await read.load_table(cipher, model.fingerprint)
             await gather_all(self._restore_slice(index, cipher, table) for index in indexes)
         if indexes := [index for index in slices if index not in self._loaded]:
-            await read.read_slices(indexes, cipher, model.fingerprint, None)
-            self._loaded.update(indexes)
+            try:
+                await read.read_slices(indexes, cipher, model.fingerprint, None, {})
+            finally:
+                self._loaded.update(read.completed_indexes)
 
     async def _load_slices(self, slices: range, view: RoundView) -> None:
         self._workers.add_slices(slices, view)

@@ -32,7 +32,10 @@ class AttemptReader(ShardReader):
     """A reader from the holders, for one attempt. It sent its latest request at `request_time`.
 
     The aggregator calls only `fetch_table`. A worker gets the table from it, and then sets `has_table`.
+    With `reads_single_stripes`, a connection reset discards only the few stripes that are in transfer.
     """
+
+    reads_single_stripes = False
 
     def __init__(self, transfers: Transfers, consortium_id: bytes) -> None:
         super().__init__(transfers, consortium_id)
@@ -42,6 +45,11 @@ class AttemptReader(ShardReader):
         await self.has_table.wait()
         assert blob_source.table
         return blob_source.table
+
+    def list_windows(self, header: BlobHeader, stripes: range) -> list[range]:
+        if self.reads_single_stripes:
+            return Geometry(header).split_stripes(stripes, 0)
+        return super().list_windows(header, stripes)
 
     def allocate_buffer(self, size: int) -> memoryview:
         return allocate_buffer(size)
@@ -62,6 +70,7 @@ class PeerReader(AttemptReader):
 
     # An exclusion waits for this reader, so a lying peer must not extend its timeouts.
     min_byte_rate = math.inf
+    reads_single_stripes = True
 
     def __init__(self, transfers: Transfers, consortium_id: bytes, peers: Peers) -> None:
         super().__init__(transfers, consortium_id)
@@ -69,9 +78,6 @@ class PeerReader(AttemptReader):
 
     def list_sources(self, blob_source: BlobSource) -> list[Source]:
         return self._sources
-
-    def list_windows(self, header: BlobHeader, stripes: range) -> list[range]:
-        return Geometry(header).split_stripes(stripes, 0)
 
     def wrap_request(self, source: Source, request: ReadShard) -> object:
         return ReadRetainedStripe(

@@ -127,7 +127,10 @@ class RoundRunner:
             if not job.is_retry:
                 logger.warning("cannot read %s: %s", describe_blob(job.statement.blob.header), error)
             self.coordinator.inputs.add_read_failure(
-                job, time.monotonic(), self._inputs.get_wait_seconds(job)
+                job,
+                time.monotonic(),
+                self._inputs.get_wait_seconds(job),
+                self._inputs.compute_progress_seconds(job),
             )
         else:
             self.coordinator.inputs.add_measurement(job, measurement)

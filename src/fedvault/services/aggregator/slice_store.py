@@ -58,6 +58,7 @@ class SliceStore:
         self._idle: OrderedDict[Hashable, memoryview] = OrderedDict()
         self._cipher, self._file_bytes = AESGCM(AESGCM.generate_key(256)), 0
         self._file: IO[bytes] | None = None
+        self._is_closed = False
 
     def _append_to_file(self, data: bytes) -> range:
         """Return the offsets of `data`. The next call overwrites what a failed one has written."""
@@ -80,8 +81,8 @@ class SliceStore:
             ) from error
 
     def put(self, key: Hashable, data: memoryview) -> None:
-        """Keep `data`, unless `key` already has a slice. Raise OSError if the disk fails."""
-        if key in self._slices:
+        """Keep `data`, unless `key` has a slice or the store is closed. Raise OSError if the disk fails."""
+        if key in self._slices or self._is_closed:
             return
         while self._idle and not self._budget.has_room(len(data)):
             self._spill_slice(*next(iter(self._idle.items())))
@@ -110,6 +111,7 @@ class SliceStore:
             ) from None
 
     def close(self) -> None:
+        self._is_closed = True
         self._budget.add_usage(
             -sum(len(item) for item in self._slices.values() if isinstance(item, memoryview))
         )

@@ -36,6 +36,7 @@ class ReadRequest(NamedTuple):
     cipher: BlobCipher
     update: UpdateKey | None
     peers: Peers | None
+    is_retry: bool
 
 
 class ReadState(NamedTuple):
@@ -47,12 +48,19 @@ class ReadState(NamedTuple):
 
 
 class ReadOutcome(NamedTuple):
-    """An update's measurements by slice, or an `error`. Each of `observations` takes a PeerHealth."""
+    """The measurement of each slice that was read, also before an `error`. Those of the parent are empty.
+
+    Each of `observations` takes a PeerHealth.
+    """
 
     measurements: dict[int, InputMeasurement]
     error: FedvaultError | None
     request_time: float
     observations: list[Callable[[PeerHealth], object]]
+
+
+class _SpillError(FedvaultError):
+    """The wrapper of a SliceStore's OSError. Concurrent windows fail alike, and only the first is awaited."""
 
 
 class _ReportingHealth(PeerHealth):
@@ -123,6 +131,7 @@ class ReadingWorkspace(Workspace):
     ) -> Coroutine[Any, Any, ReadOutcome]:
         """Request the chunks at once. They are verified and decoded only after `set_table`."""
         reader = create_reader(self._worker.downloads, self._consortium_id, request.peers)
+        reader.reads_single_stripes |= request.is_retry
         self._reads[read_id] = reader, BlobSource(request.blob, ())
         self.set_read_state(read_id, state)
         return self._run_read(indexes, read_id, request)
@@ -145,6 +154,8 @@ class ReadingWorkspace(Workspace):
         add_window = partial(self._add_window, request, measurements)
         try:
             await gather_all(reader.read_windows(source, run, add_window) for run in split_runs(indexes))
+        except _SpillError as error:
+            raise OSError(str(error)) from None
         except FedvaultError as error:
             failure = error.with_traceback(None)
         finally:
@@ -161,7 +172,11 @@ class ReadingWorkspace(Workspace):
             for index in shards[0].stripes:
                 chunks = [select_stripe(shard, index) for shard in shards]
                 if request.update:
-                    measurements[index] = self.add_update(index, request.update, request.cipher, chunks)
+                    try:
+                        measurements[index] = self.add_update(index, request.update, request.cipher, chunks)
+                    except OSError as error:
+                        raise _SpillError(str(error)) from error
                 else:
                     self.decode_parent(index, request.cipher, chunks)
+                    measurements[index] = InputMeasurement(None)
                 await asyncio.sleep(0)
