@@ -79,6 +79,27 @@ def test_crashes_during_the_uploads_of_many_adapters_do_not_lock_the_member_out(
     assert not list(cluster.get_home(MEMBER).glob("training/*/kept-update-*"))
 
 
+def test_kept_update_is_removed_by_a_client_that_has_seen_its_round_end(cluster):
+    async def crash(upload, config):
+        raise CrashError
+
+    def list_kept_updates():
+        return list(cluster.get_home(MEMBER).glob("training/*/kept-update-*"))
+
+    for seed in range(3):
+        with (
+            Client(cluster.get_home(MEMBER)) as client,
+            mock.patch.object(Upload, "complete", crash),
+            pytest.raises(CrashError),
+        ):
+            client.submit_update(cluster.create_update(MEMBER, seed), 1, timeout=TIMEOUT)
+    assert len(list_kept_updates()) == 1
+    execute_proposal(cluster, "--rollback", "0")
+    with Client(cluster.get_home(MEMBER)) as client:
+        client.wait_for_parent(2, timeout=TIMEOUT)
+    assert list_kept_updates() == []
+
+
 @pytest.mark.parametrize("event", ["none", "key_rotation"])
 def test_next_call_completes_the_update_of_a_crashed_one(cluster, event):
     lost, retrained = (cluster.create_update(MEMBER, seed) for seed in (1, 2))

@@ -32,6 +32,7 @@ from fedvault.client import (
     tasks,
     training_rounds,
 )
+from fedvault.client.kept_updates import UpdateKeeper
 from fedvault.client.parents import check_rounded_parent
 from fedvault.client.session import Session
 from fedvault.client.stage_log import run_with_stage_log
@@ -156,6 +157,8 @@ class Client:
         async def close_session() -> None:
             await self.session.close()
             await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
+            if head := self.session.ledger.find_head():
+                UpdateKeeper(self.session).remove_outdated_update(head.state.round)
 
         if os.getpid() != self._process_id:
             return

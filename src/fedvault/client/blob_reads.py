@@ -21,7 +21,7 @@ from fedvault.remote.blob_lookup import check_stored, find_certified, locate_blo
 from fedvault.remote.keyring import try_content_keys
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.new_models import connect_sources, download_model, fetch_model_table
-from fedvault.remote.shard_reader import BlobSource, get_endpoints, list_spare_sources
+from fedvault.remote.shard_reader import BlobSource, PayloadProgress, get_endpoints, list_spare_sources
 from fedvault.remote.transfers import MIN_TRANSFER_BYTES_PER_SECOND
 from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import InvalidBlobError, describe_blob
@@ -109,9 +109,10 @@ async def _read_payload(
     set_stage(f"reading {describe_blob(header)}")
     payload, is_located = session.buffers.allocate(header.length), False
     source = BlobSource(blob, get_endpoints(session.ledger.head.config, holders), first_shard)
+    progress = PayloadProgress()
     while True:
         try:
-            await reader.read_payload(source, fingerprint, payload, content_key)
+            await reader.read_payload(source, fingerprint, payload, content_key, progress)
             return payload
         except (IntegrityError, UnavailableError) as error:
             if isinstance(error, InvalidBlobError) or (

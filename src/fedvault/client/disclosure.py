@@ -122,6 +122,12 @@ def _get_update_elements(session: Session, payload: memoryview) -> "Elements":
     return PayloadLayout(session.definition.spec).get_elements(payload)
 
 
+def _matches_spec(session: Session, payload: memoryview) -> bool:
+    from fedvault.adapters.payload import PayloadLayout
+
+    return PayloadLayout(session.definition.spec).matches(payload)
+
+
 async def _iterate_disclosed_rounds(
     session: Session, head: Head, parent_round: int
 ) -> AsyncIterator[tuple[int, bytes]]:
@@ -147,7 +153,8 @@ async def _fetch_earlier_update(session: Session, round_number: int) -> Update |
     """Return None if the update is malformed or lost for good. Wait for holders that are down."""
     while True:
         try:
-            return await fetch_update(session, round_number, session.home.name, retries=False)
+            update = await fetch_update(session, round_number, session.home.name, retries=False)
+            return update if _matches_spec(session, update.payload) else None
         except InvalidBlobError:
             return None
         except RefusedError as error:
@@ -164,13 +171,11 @@ async def _fetch_earlier_update(session: Session, round_number: int) -> Update |
 
 def record_sketch(session: Session, update: NewUpdate) -> None:
     """Keep what `check_near_copies` needs of `update` if a proposal erases it."""
-    if session.genesis.allows_erasure:
-        from fedvault.adapters.payload import PayloadLayout
+    if session.genesis.allows_erasure and _matches_spec(session, update.payload):
         from fedvault.client.sketches import compute_sketch
 
-        if PayloadLayout(session.definition.spec).matches(update.payload):
-            sketch = compute_sketch(_get_update_elements(session, update.payload))
-            TrainingLog(session.home).record_sketch(update.fingerprint, sketch)
+        sketch = compute_sketch(_get_update_elements(session, update.payload))
+        TrainingLog(session.home).record_sketch(update.fingerprint, sketch)
 
 
 async def _measure_distances(
@@ -236,7 +241,7 @@ async def _check_reserved_update(
     session: Session, head: Head, elements: "Elements", read_parent: Callable[[], Awaitable[CertifiedModel]]
 ) -> None:
     """Compare `elements` with the home's update for the session's task that has no certificate yet."""
-    if update := await _fetch_reserved_update(session, head):
+    if (update := await _fetch_reserved_update(session, head)) and _matches_spec(session, update.payload):
         parent = session.model_layout.get_elements((await read_parent()).payload)
         reserved = _get_update_elements(session, update.payload)
         distances = _compute_distance(reserved, elements), _compute_distance(parent, reserved)

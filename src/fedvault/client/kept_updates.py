@@ -63,6 +63,13 @@ class UpdateKeeper:
         self.remove_kept_update()
         return None
 
+    def remove_outdated_update(self, round_state: RoundState) -> None:
+        """Remove the kept update if its round has closed. `round_state` may be older than that update."""
+        with suppress(OSError, ValueError):
+            number = int(self._repeated_path.read_bytes().partition(b" ")[0])
+            if number < round_state.number + (round_state.phase != "open"):
+                self.remove_kept_update()
+
     def remove_kept_update(self) -> None:
         with suppress(OSError):
             self._kept_path.unlink()

@@ -5,11 +5,13 @@ from typing import NamedTuple
 from fedvault.client.blob_reads import fetch_update
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.session import Session
+from fedvault.errors import InvalidInputError
 from fedvault.formats.requests import FingerprintQuery
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.state import FingerprintEntry
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.blob_lookup import locate_blob
+from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.fingerprints import compute_fingerprint
 
 
@@ -34,6 +36,14 @@ async def find_upgraded_copy(session: Session, round_number: int, member: str) -
     has_model = parent is not None and parent.round_number == round_number
     if has_model and find_rollback_index(head.state.rollbacks, round_number) is None:
         return None
-    fingerprint = compute_fingerprint((await fetch_update(session, round_number, member)).payload)
+    try:
+        payload = (await fetch_update(session, round_number, member)).payload
+    except InvalidBlobError:
+        return None
+    try:
+        fingerprint = compute_fingerprint(payload)
+    except InvalidInputError:
+        # The sender has certified bytes that are no adapter, so no copy of them can be an input.
+        return None
     copy = await ledger.run_query(FingerprintQuery(member, fingerprint), FingerprintEntry | None, head)
     return UpgradedCopy(copy.round_number, fingerprint) if copy and copy.task == DEFAULT_TASK else None

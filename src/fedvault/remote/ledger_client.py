@@ -156,9 +156,13 @@ class LedgerClient:
             self._task_head = known or self._task_head
         return known
 
+    def find_head(self) -> Head | None:
+        """Return `head`, or None if the task needs `open_task` first."""
+        return self._find_task_head() or self._task_head
+
     @property
     def head(self) -> Head:
-        head = self._find_task_head() or self._task_head
+        head = self.find_head()
         if head is None:
             raise AssertionError(f"open_task has not been called for the task {self.task!r}")
         return head

@@ -63,6 +63,14 @@ class BlobSource:
         return source not in self.spare_sources or source.peer == self.holders[source.part]
 
 
+@dataclass(slots=True)
+class PayloadProgress:
+    """What the attempts to fill one payload have done. It `has_started` once chunks were requested."""
+
+    has_started: bool = False
+    decoded_stripes: set[int] = field(default_factory=set)
+
+
 class ShardReader:
     """A reader of blobs from their holders.
 
@@ -225,7 +233,16 @@ class ShardReader:
         consume: Callable[[list[VerifiedShard]], Awaitable[None]],
     ) -> None:
         """Pass the shards of each window of `stripes` to `consume`, a few windows at a time."""
-        windows = self.list_windows(blob_source.blob.header, stripes)
+        await self._read_each_window(
+            blob_source, self.list_windows(blob_source.blob.header, stripes), consume
+        )
+
+    async def _read_each_window(
+        self,
+        blob_source: BlobSource,
+        windows: Sequence[range],
+        consume: Callable[[list[VerifiedShard]], Awaitable[None]],
+    ) -> None:
         remaining = iter(windows)
 
         async def read_remaining() -> None:
@@ -235,20 +252,35 @@ class ShardReader:
         await gather_all(read_remaining() for _ in windows[:WINDOWS_IN_FLIGHT])
 
     async def read_payload(
-        self, blob_source: BlobSource, fingerprint: bytes, payload: memoryview, content_key: bytes
+        self,
+        blob_source: BlobSource,
+        fingerprint: bytes,
+        payload: memoryview,
+        content_key: bytes,
+        progress: PayloadProgress | None = None,
     ) -> None:
-        """Fill `payload` with the bytes that have `fingerprint`; raise InvalidBlobError if there are none."""
-        header = blob_source.blob.header
+        """Fill `payload` with the bytes that have `fingerprint`; raise InvalidBlobError if there are none.
+
+        A call with the `progress` of a failed one reads only the missing stripes, one in each request.
+        """
+        header, progress = blob_source.blob.header, progress or PayloadProgress()
         cipher = BlobCipher(self._consortium_id, header, content_key)
 
         async def decode_window(shards: list[VerifiedShard]) -> None:
             decode_stripes(
                 cipher, shards, lambda stripe: get_parts(payload, cipher.geometry.locate_plaintext(stripe))
             )
+            progress.decoded_stripes.update(shards[0].stripes)
 
+        stripes = cipher.geometry.stripes
+        if progress.has_started:
+            windows = [range(item, item + 1) for item in stripes if item not in progress.decoded_stripes]
+        else:
+            windows = self.list_windows(header, stripes)
         if not isinstance(header.size, int):
             cipher.verify_fingerprint((await self.read_table(blob_source)).hashes, fingerprint)
-        await self.read_windows(blob_source, cipher.geometry.stripes, decode_window)
+        progress.has_started = True
+        await self._read_each_window(blob_source, windows, decode_window)
         if isinstance(header.size, int) and compute_fingerprint(payload, header.size) != fingerprint:
             raise InvalidBlobError(f"{describe_blob(header)} does not match its certified fingerprint")
 

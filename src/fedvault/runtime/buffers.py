@@ -62,9 +62,10 @@ class BufferPool:
         self._lock = threading.RLock()
 
     def allocate(self, size: int) -> memoryview:
-        """Return a page-aligned, writable view of `size` > 0 bytes with arbitrary contents."""
+        """Return a page-aligned, writable view of `size` bytes with arbitrary contents."""
         if size < MIN_POOLED_BYTES:
-            return memoryview(mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE))
+            # A sender may certify a payload of 0 bytes, and the kernel refuses an empty mapping.
+            return memoryview(mmap.mmap(-1, max(size, 1), flags=mmap.MAP_PRIVATE))[:size]
         capacity = round_up(size, HUGE_PAGE_BYTES)
         if self.used_bytes + capacity > self._collection_threshold:
             self._collect_cycles(capacity)
