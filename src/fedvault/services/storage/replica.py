@@ -1,6 +1,7 @@
 """The part of the ledger that one storage node keeps: the current state and its own assignments."""
 
 import sqlite3
+import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 
@@ -71,6 +72,8 @@ class LedgerReplica(ChainHead):
         # Only a committed block adds an erased blob, so no peer's claim deletes a shard.
         self.erased_blobs: set[Blob] = set()
         self.erased_roots: set[bytes] = set()
+        # By task and member: the task's round when the latest erasure of that member's update executed.
+        self.erasure_rounds: dict[tuple[str, str], int] = {}
         if (checkpoint := database.get_property("checkpoint")) is not None:
             self._restore_checkpoint(checkpoint)
         self.node_id = self._find_node_id(self.config)
@@ -91,6 +94,8 @@ class LedgerReplica(ChainHead):
                 decode(row, FinishedTask) for row in self.database.list_properties("task/")
             )
             self._add_erased_blobs([decode(row, Blob) for row in self.database.list_properties("erased/")])
+            for row in self.database.list_properties("erasure_round/"):
+                self._add_erasure_round(*decode(row, tuple[str, str, int]))
             if is_own := owner == (self.genesis.consortium_id, self._node_name):
                 self._set_head(
                     create_head(header, state, decode(configs, list[Config]) if configs else [self.config])
@@ -130,7 +135,7 @@ class LedgerReplica(ChainHead):
         if blocks[0].header.parent != self.header.compute_digest():
             raise sqlite3.DatabaseError(f"block {blocks[0].header.height} does not follow the checkpoint")
         head, node_id = self.for_task(DEFAULT_TASK), self.node_id
-        finished_tasks, erased_blobs = [], []
+        finished_tasks, erased_blobs, erasure_rounds = [], [], []
         with self.database.open_transaction():
             for block in blocks:
                 transition = apply_block(self.genesis, head, block, PartialTables(lambda key: None))
@@ -143,6 +148,7 @@ class LedgerReplica(ChainHead):
                     elif key.startswith(Table.ERASURE.value):
                         self._record_erasure(blob := decode(value, Blob))
                         erased_blobs.append(blob)
+                        erasure_rounds.append(self._record_erasure_round(head, blob))
                     elif key.startswith(Table.TASK.value):
                         finished_tasks.append(finished := decode(value, FinishedTask))
                         self.database.put_property(f"task/{finished.config.task.name}", finished)
@@ -162,11 +168,18 @@ class LedgerReplica(ChainHead):
         self._set_head(head)
         self._add_finished_tasks(finished_tasks)
         self._add_erased_blobs(erased_blobs)
+        for item in erasure_rounds:
+            self._add_erasure_round(*item)
         self.node_id = node_id
 
     def _add_erased_blobs(self, blobs: list[Blob]) -> None:
         self.erased_blobs.update(blobs)
         self.erased_roots.update(blob.shard_root for blob in blobs)
+        for blob in blobs:
+            self._add_erasure_round(blob.header.task, blob.header.member, blob.header.round_number)
+
+    def _add_erasure_round(self, task: str, member: str, round_number: int) -> None:
+        self.erasure_rounds[task, member] = max(round_number, self.erasure_rounds.get((task, member), 0))
 
     def _record_entry(self, config: Config, node_id: int | None, entry: BlobEntry) -> None:
         database, header = self.database, entry.blob.header
@@ -202,6 +215,14 @@ class LedgerReplica(ChainHead):
             database.delete_assignment(assignment.position)
             database.add_unassigned(assignment.key, compute_file_size(header), None, 0)
         database.expedite_unassigned(blob)
+
+    def _record_erasure_round(self, head: Head, blob: Blob) -> tuple[str, str, int]:
+        """The sender may have uploaded the update again in any round until its erasure, also the open one."""
+        task, current = blob.header.task, head.state.current_rounds.get(blob.header.task)
+        # Every round of a finished task precedes the erasure.
+        row = task, blob.header.member, current.number if current else sys.maxsize
+        self.database.put_property(format_property_name("erasure_round", get_position(blob.header)), row)
+        return row
 
     def is_file_present(self, assignment: Assignment) -> bool:
         return self._get_file_size(assignment.key) == compute_file_size(assignment.entry.blob.header)

@@ -21,6 +21,7 @@ from fedvault.services.storage.adoption import DATA_LOSS_PROPERTY
 from fedvault.services.storage.challenges import Challenger
 from fedvault.services.storage.collector import Collector
 from fedvault.services.storage.database_file import is_corruption
+from fedvault.services.storage.erased_uploads import UploadEraser
 from fedvault.services.storage.model_duties import ModelDuties
 from fedvault.services.storage.model_pulls import ModelPulls
 from fedvault.services.storage.node import NodeContext
@@ -88,6 +89,7 @@ class StorageServer:
             self._repairer.jobs.relocator.commit_batch,
             self._collector.collect_garbage,
             self._collector.purge_trash,
+            UploadEraser(self._node).erase_uploads,
             self._challenger.challenge_nodes,
             self._challenger.check_parity,
             self._own_state.update_state,

@@ -280,13 +280,16 @@ class ShardFiles:
         if self._failed_write_bytes <= len(contents):
             self._failed_write_bytes = 0
 
+    def _locate_file(self, key: ShardKey, is_in_trash: bool) -> Path:
+        return self.trash_directory / key.file_name if is_in_trash else self.get_path(key)
+
     def _read_ranges(
-        self, key: ShardKey, buffers: BufferPool, *ranges: tuple[int, int]
+        self, key: ShardKey, buffers: BufferPool, *ranges: tuple[int, int], is_in_trash: bool = False
     ) -> tuple[int, list[memoryview]]:
         """Return the file's size, and its bytes for each (start, end)."""
         parts = []
         try:
-            descriptor = self._open(self.get_path(key), os.O_RDONLY)
+            descriptor = self._open(self._locate_file(key, is_in_trash), os.O_RDONLY)
             try:
                 for start, end in ranges:
                     offset = start - start % BLOCK_BYTES
@@ -314,16 +317,16 @@ class ShardFiles:
                 message
             ) from None
 
-    def read_metadata(self, key: ShardKey) -> tuple[bytes, Blob]:
+    def read_metadata(self, key: ShardKey, *, is_in_trash: bool = False) -> tuple[bytes, Blob]:
         """Return the consortium id and the blob that `key.shard_root` commits to; raise DamagedShardError."""
-        size, (header,) = self._read_ranges(key, self.buffers, (0, HEADER_BYTES))
+        size, (header,) = self._read_ranges(key, self.buffers, (0, HEADER_BYTES), is_in_trash=is_in_trash)
         metadata = header[_PREFIX.size :][: _PREFIX.unpack_from(header)[2]]
         with contextlib.suppress(InvalidInputError, ShardHashError):
             consortium_id, blob, _ = decode(metadata, tuple[Digest, Blob, Unsigned])
             is_named = ShardKey.from_blob(blob, key.shard_index, key.generation) == key
             if is_named and size == compute_file_size(blob.header):
                 table_range = (HEADER_BYTES, HEADER_BYTES + Geometry(blob.header).table_bytes)
-                _, (table,) = self._read_ranges(key, self.buffers, table_range)
+                _, (table,) = self._read_ranges(key, self.buffers, table_range, is_in_trash=is_in_trash)
                 verify_table(consortium_id, blob, bytes(table))
                 return consortium_id, blob
         raise DamagedShardError(f"{key.file_name} has a corrupt header")
@@ -382,6 +385,10 @@ class ShardFiles:
         paths = self.directory.glob("*/*.shard")
         return [key for path in paths if (key := ShardKey.from_file_name(path.name))]
 
+    def list_trash_keys(self) -> set[ShardKey]:
+        paths = _list_directory(self.trash_directory)
+        return {key for path in paths if (key := ShardKey.from_file_name(path.name))}
+
     def restore_trash(self) -> None:
         """Move each file of the trash back, unless a file has taken its path or the disk refuses."""
         buckets = set()
@@ -414,10 +421,10 @@ class ShardFiles:
             return 0
         return size
 
-    def erase_file(self, key: ShardKey) -> None:
+    def erase_file(self, key: ShardKey, *, is_in_trash: bool = False) -> None:
         """Delete the file durably, without the trash."""
         with contextlib.suppress(FileNotFoundError):
-            (path := self.get_path(key)).unlink()
+            (path := self._locate_file(key, is_in_trash)).unlink()
             sync_directory(path.parent)
 
     def erase_trash(self, shard_roots: frozenset[bytes]) -> None:
