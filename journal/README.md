@@ -559,3 +559,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1009](1009-slow-weights-in-a-flower-client.md) | A Flower client kept an earlier round's slow weights | Holds |
 | [1020](1020-contradictions-between-the-documents.md) | 28 contradictions between the documents | Holds |
 | [1021](1021-memory-limits-of-release-0-2.md) | The memory limits of release 0.2 | Holds |
+| [1050](1050-reads-continue-after-a-failure.md) | Connection resets or a slow link got a readable update excluded | Holds |
+| [1051](1051-slices-after-the-end-of-a-round.md) | A cancelled read could leak an aggregator's memory budget | Holds |
+| [1052](1052-one-error-for-a-full-spill-disk.md) | A full spill disk logged unawaited task errors | Holds |
+| [1053](1053-updates-with-a-shape-that-a-liar-chose.md) | The read of an update of 0 bytes raised a bare `OSError` | Holds |
+| [1054](1054-client-reads-continue-after-a-failure.md) | A client's read started again after each connection reset | Holds |
+| [1055](1055-kept-update-after-its-round.md) | A kept update stayed in the home after its round | Holds |
+| [1056](1056-erasure-of-uncertified-uploads.md) | An erasure left the shards of an interrupted upload | Holds |
