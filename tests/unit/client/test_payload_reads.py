@@ -60,11 +60,13 @@ def read_payload(monkeypatch, shape, max_stripes=1000):
             MEMBER,
             tuple,
         )
+        session.keyring.wait_for_content_keys.return_value = [bytes(32)]
         async with asyncio.timeout(600):
-            fingerprint = compute_fingerprint(payload, shape)
-            return await blob_reads._read_payload(session, blob, HOLDERS, fingerprint, True, bytes(32))
+            stored = MagicMock(blob=blob, fingerprint=compute_fingerprint(payload, shape))
+            return await blob_reads.read_model_payload(session, stored, HOLDERS)
 
     monkeypatch.setattr(blob_reads, "locate_blob", locate_blob)
+    monkeypatch.setattr(blob_reads, "connect_sources", AsyncMock())
     return run_in_virtual_time(read())[0]
 
 
@@ -86,13 +88,21 @@ def test_retries_continue_a_read_that_no_attempt_can_finish(monkeypatch):
     assert read_payload(monkeypatch, shape, max_stripes=3) == create_payload(shape)
 
 
-@pytest.mark.parametrize("payload", [b"", bytes(9)])
+@pytest.mark.parametrize("payload", [b"", b"malformed"])
 def test_malformed_earlier_update_is_not_compared_with_a_new_one(monkeypatch, payload):
-    update, session = MagicMock(payload=memoryview(payload)), MagicMock(definition=GENESIS)
-    monkeypatch.setattr(disclosure, "fetch_update", AsyncMock(return_value=update))
-    monkeypatch.setattr(disclosure, "_fetch_reserved_update", AsyncMock(return_value=update))
-    assert asyncio.run(disclosure._measure_distances(session, 1, bytes(32), None, AsyncMock())) is None
-    assert asyncio.run(disclosure._check_reserved_update(session, None, None, AsyncMock())) is None
+    async def iterate_child_rounds(*arguments):
+        yield MagicMock(end_index=None, find_update=lambda _: entry, get_input_set=lambda: [entry])
+
+    entry, session, head = MagicMock(), MagicMock(definition=GENESIS, genesis=GENESIS), MagicMock()
+    head.state.round.number, head.state.round.parent.round_number = 2, 0
+    session.ledger = AsyncMock(task=DEFAULT_TASK, get_round_id=int, run_query=AsyncMock(return_value=[0]))
+    fetch_update = AsyncMock(return_value=MagicMock(payload=memoryview(payload)))
+    monkeypatch.setattr(disclosure, "iterate_child_rounds", iterate_child_rounds)
+    monkeypatch.setattr(disclosure, "fetch_update", fetch_update)
+    monkeypatch.setattr(disclosure, "read_model", AsyncMock())
+    monkeypatch.setattr(disclosure, "has_other_tasks", AsyncMock(return_value=False))
+    asyncio.run(disclosure.check_near_copies(session, head, memoryview(bytes(GENESIS.update_length))))
+    fetch_update.assert_awaited_once()
 
 
 @pytest.mark.parametrize("outcome", [MagicMock(payload=bytes(9)), InvalidBlobError("no key opens it")])
