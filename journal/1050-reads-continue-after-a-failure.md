@@ -20,4 +20,8 @@ connection.
 
 **Test.** `tests/unit/aggregator/test_interrupted_reads.py`, and `test_request_for_a_table_waits_for_the_bodies_before_it`.
 
-**Cost.** A retry sends more and smaller requests. A link on which no stripe arrives between two resets for 15 s still excludes an update.
+**Cost.** A retry sends more and smaller requests.
+
+**Open.** The case with resets passes, but that at 1 Mbit/s excluded the update in 2 of 2 runs with this fix. Three aggregators that hedge to six
+holders have under 7 kB/s for each, TCP handshakes fail, and no attempt finishes a stripe. Such holders are indistinguishable from those that
+stall on purpose, which the 5 kB/s bound. Retries without hedges might help, and were not tried. `tests/known_issues/test_slow_links.py` has the limit.
