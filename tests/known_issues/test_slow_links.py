@@ -5,7 +5,7 @@ import asyncio
 from fedvault.network.client_connection import ClientConnection
 from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND
 from tests.known_issues.support import KnownIssueError, known_issue
-from tests.unit.network.test_slow_bodies import BODY_BYTES, TIMEOUT, run_reads
+from tests.unit.network.slow_bodies import BODY_BYTES, TIMEOUT, run_reads
 
 
 @known_issue
