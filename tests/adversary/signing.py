@@ -34,6 +34,7 @@ SIGNED_VALUES = {
     round_records.RestartRecord: lambda item: ("validator", Tag.RESTART, item.nonce),
     repair.NodeStateRecord: lambda item: ("admin", Tag.NODE_STATE, item.change),
     repair.OwnNodeStateRecord: lambda item: ("storage-0", Tag.OWN_NODE_STATE, item.change),
+    repair.EmptyStartRecord: lambda item: ("storage-0", Tag.EMPTY_START, (item.node_id, item.sequence)),
     repair.RelocationRecord: lambda item: ("storage-0", Tag.RELOCATION, item.relocations),
     governance.ProposalRecord: lambda item: ("admin", Tag.PROPOSAL, item.proposal),
     governance.ApprovalRecord: lambda item: ("admin", Tag.APPROVAL, item.proposal),
@@ -256,7 +257,8 @@ class Signer:
     def _sign_receipt(self, receipt, claim):
         if (key := self._find_node_key(receipt.node_id)) is None:
             return receipt
-        return replace(receipt, signature=key.sign(Tag.RECEIPT, self._view.consortium_id, claim))
+        value = claim.build_signed_value(self._view.config.nodes[receipt.node_id].empty_start_count)
+        return replace(receipt, signature=key.sign(Tag.RECEIPT, self._view.consortium_id, value))
 
     def _sign_receipts(self, blob, receipts):
         return tuple(

@@ -218,6 +218,10 @@ class Templates:
         change, *votes = self._select_timed_votes(storage.DateNodeChange, storage.TimedVote, default)
         return repair.OwnNodeStateRecord(change, UNSIGNED, *votes)
 
+    def create_empty_start(self) -> repair.EmptyStartRecord:
+        node = self._view.member.storage_nodes[0]
+        return repair.EmptyStartRecord(node.node_id, node.empty_start_count, UNSIGNED)
+
     def create_repaired_upload(self) -> storage.StoreRepairedShard:
         config = self._view.config
         entry = self._select_entry(

@@ -11,11 +11,12 @@ from fedvault import Client, UnavailableError
 from fedvault.formats.blobs import list_holders
 from fedvault.formats.round_records import ModelRecord
 from fedvault.remote.ledger_client import LedgerClient
+from fedvault.runtime.tasks import wait_uninterrupted
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.faulty_servers import count_faults, record_fault, run_faulty, wrap_method
 from tests.support.interrupted_submissions import CrashError
-from tests.support.storage import get_shard_root, list_shard_copies, locate_shards
+from tests.support.storage import get_shard_root, list_shard_copies, locate_shards, restore_empty_backups
 
 MEMBER = "member-00"
 SHARD_COUNT = 6
@@ -33,7 +34,7 @@ def replace_disks_before_commit(cluster, error=None):
 
     async def submit_late(record):
         names = [ledger.head.config.nodes[node_id].name for node_id in list_holders(record.receipts)]
-        await asyncio.to_thread(replace_disks, cluster, names[1:])
+        await asyncio.to_thread(restore_empty_backups, cluster, names[1:])
         proof = await submit_record(record)
         if error:
             raise error
@@ -45,6 +46,24 @@ def replace_disks_before_commit(cluster, error=None):
 def assert_readable(cluster, update):
     tensors = cluster.get_client().get_update(1, MEMBER, timeout=30).tensors
     assert all(np.array_equal(tensors[name], values) for name, values in update.items())
+
+
+def test_sender_that_dies_after_the_commit_leaves_a_readable_update(cluster):
+    """Its first record has the receipts of replaced disks."""
+    update, ledger = cluster.create_update(MEMBER, 1), cluster.get_client(MEMBER).session.ledger
+    submit_record, pending_names = ledger.submit_record, [cluster.list_names("storage")]
+
+    async def submit_and_crash(record):
+        if pending_names:
+            await wait_uninterrupted(
+                asyncio.get_running_loop().run_in_executor(None, replace_disks, cluster, pending_names.pop())
+            )
+        await submit_record(record)
+        raise CrashError
+
+    with mock.patch.object(ledger, "submit_record", submit_and_crash), pytest.raises(CrashError):
+        cluster.get_client(MEMBER).submit_update(update, 1, timeout=TIMEOUT)
+    assert_readable(cluster, update)
 
 
 def test_lost_shards_are_sent_again_before_the_update_is_saved(cluster):
@@ -88,14 +107,15 @@ def hold_model_records(release_path):
         return await original(ledger, record, *arguments)
 
 
-def test_holders_pull_the_lost_shards_of_a_model_again(cluster, tmp_path):
+@pytest.mark.parametrize("lose_shards", [replace_disks, restore_empty_backups])
+def test_holders_pull_the_lost_shards_of_a_model_again(cluster, tmp_path, lose_shards):
     aggregators, parent = cluster.list_names("aggregator"), cluster.get_client().get_model()
     with run_faulty(cluster, hold_model_records, aggregators, tmp_path / "release"):
         for member in cluster.members:
             update = cluster.create_update(member, 1, parent)
             cluster.get_client(member).submit_update(update, parent=parent, timeout=TIMEOUT)
         wait_until(lambda: all(count_faults(cluster, name) for name in aggregators))
-        replace_disks(cluster, cluster.list_names("storage"))
+        lose_shards(cluster, cluster.list_names("storage"))
         (tmp_path / "release").touch()
         wait_until(lambda: cluster.get_client().get_round().round_number == 2)
         # Unlike `wait_for_model`, this reads from the holders.

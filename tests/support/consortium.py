@@ -195,11 +195,14 @@ class Consortium:
             holders = select_nodes(
                 config, snapshot.round_config.storage, (), ranking, header.code.shard_count
             )
-        keys = [config.nodes[node_id].endpoint.public_key for node_id in holders]
         return tuple(
-            Receipt(node_id, self.sign(keys[index], Tag.RECEIPT, ReceiptClaim(blob, index, 0)))
+            self.sign_receipt(config.nodes[node_id], ReceiptClaim(blob, index, 0))
             for index, node_id in enumerate(holders)
         )
+
+    def sign_receipt(self, node, claim):
+        value = claim.build_signed_value(node.empty_start_count)
+        return Receipt(node.node_id, self.sign(node.endpoint.public_key, Tag.RECEIPT, value))
 
     def sign_statement(self, snapshot, statement, holders=None):
         key = _keys_by_public_key[snapshot.config.members_by_name[statement.member].submit_key]

@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from fedvault.formats.blobs import Receipt
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import (
+    EmptyStartRecord,
     LossClaim,
     Move,
     NodeLossRecord,
@@ -66,10 +66,15 @@ def create_own_state_record(consortium, snapshot, node_id, state, time_ms=0):
     )
 
 
+def create_empty_start_record(consortium, snapshot, node_id):
+    node = snapshot.config.nodes[node_id]
+    value = node_id, node.empty_start_count
+    return EmptyStartRecord(*value, consortium.sign(node.endpoint.public_key, Tag.EMPTY_START, value))
+
+
 def create_move(consortium, snapshot, entry, shard_index, node_id):
-    key = snapshot.config.nodes[node_id].endpoint.public_key
     claim = create_move_claim(snapshot.config, entry, shard_index)
-    return Move(shard_index, Receipt(node_id, consortium.sign(key, Tag.RECEIPT, claim)))
+    return Move(shard_index, consortium.sign_receipt(snapshot.config.nodes[node_id], claim))
 
 
 def create_relocation_record(consortium, snapshot, entry, *moves, repairer_id=None):

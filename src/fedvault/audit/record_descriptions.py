@@ -6,7 +6,7 @@ from fedvault.formats import governance
 from fedvault.formats.audits import AuditRecord
 from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.records import Record
-from fedvault.formats.repair import NodeLossRecord, NodeStateRecord, OwnNodeStateRecord
+from fedvault.formats.repair import EmptyStartRecord, NodeLossRecord, NodeStateRecord, OwnNodeStateRecord
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.round_records import RevocationRecord, TimedCloseRecord, UpdateRecord
 from fedvault.formats.v1 import GroupKeyRecord
@@ -66,6 +66,8 @@ def describe_record(record: Record) -> list[str]:
             return [f"the owner declares node {change.node_id} {change.state}"]
         case OwnNodeStateRecord(change):
             return [f"node {change.node_id} declares itself {change.state}"]
+        case EmptyStartRecord(node_id):
+            return [f"node {node_id} starts on an empty data directory"]
         case NodeLossRecord(claim):
             return [f"the validators declare node {claim.node_id} lost"]
     return []

@@ -109,7 +109,7 @@ def list_holders(receipts: Iterable[Receipt]) -> tuple[int, ...]:
 
 
 class ReceiptClaim(Struct, frozen=True):
-    """The value that a storage node signs in a receipt.
+    """What a storage node states in a receipt.
 
     `generation` is 0 for an upload, and grows with each relocation of the shard.
     """
@@ -117,3 +117,7 @@ class ReceiptClaim(Struct, frozen=True):
     blob: Blob
     shard_index: Unsigned
     generation: Unsigned
+
+    def build_signed_value(self, empty_start_count: int) -> object:
+        """Return what a node with that `StorageNode.empty_start_count` signs."""
+        return (self, empty_start_count) if empty_start_count else self

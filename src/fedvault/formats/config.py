@@ -87,6 +87,8 @@ class StorageNode(Document, frozen=True):
     `node_id` is never reused. Only an active node takes new shards.
 
     `reinstatement_count` counts its returns to `active`. Each one voids the pending moves of its shards.
+
+    `empty_start_count` counts its starts on an empty data directory. Each one voids its earlier receipts.
     """
 
     node_id: Unsigned
@@ -95,6 +97,7 @@ class StorageNode(Document, frozen=True):
     state: Literal["active", "draining", "lost"] = "active"
     reinstatement_count: Unsigned = 0
     loss_history: LossHistory | None = None
+    empty_start_count: Unsigned = 0
 
     @property
     def is_temporarily_lost(self) -> bool:

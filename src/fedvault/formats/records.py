@@ -8,6 +8,7 @@ from fedvault.formats.evaluations import EvaluationRecord, EvaluationWithdrawalR
 from fedvault.formats.governance import GovernanceRecord
 from fedvault.formats.key_records import KeyConfirmationRecord, KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.repair import (
+    EmptyStartRecord,
     NodeLossRecord,
     NodeStateRecord,
     OwnNodeStateRecord,
@@ -56,6 +57,7 @@ Record: TypeAlias = (
     | NodeLossRecord
     | TimedNodeLossRecord
     | OwnNodeStateRecord
+    | EmptyStartRecord
     | RelocationRecord
     | GovernanceRecord
     | KeyGenerationRecord

@@ -90,6 +90,18 @@ class OwnNodeStateRecord(Struct, frozen=True, tag="own_node_state"):
         return median_low(self.times_ms)
 
 
+class EmptyStartRecord(Struct, frozen=True, tag="empty_start"):
+    """The record with which a storage node on an empty data directory voids its earlier receipts.
+
+    `signature` is the node's EMPTY_START signature of (node_id, sequence). `sequence` is its
+    `empty_start_count` before the record.
+    """
+
+    node_id: Unsigned
+    sequence: Unsigned
+    signature: Signature
+
+
 class Move(Struct, frozen=True):
     """The move of one shard to a new holder. `receipt` signs the shard's next generation."""
 

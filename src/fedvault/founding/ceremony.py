@@ -97,7 +97,9 @@ def _build_members(entries: Sequence[MemberSettings], registered: dict[str, Memb
         if entry.weight and "trainer" not in member.roles:
             raise InvalidInputError(f"members[{index}].weight is set, expected trainer in its public file")
         nodes = tuple(
-            replace(node, node_id=next(node_ids), reinstatement_count=0, loss_history=None)
+            replace(
+                node, node_id=next(node_ids), reinstatement_count=0, loss_history=None, empty_start_count=0
+            )
             for node in member.storage_nodes
         )
         members.append(

@@ -212,7 +212,7 @@ def check_manifest(
 
 
 def check_receipt(consortium_id: bytes, config: Config, claim: ReceiptClaim, receipt: Receipt) -> None:
-    """Raise UnavailableError if the node takes no shards or has another key: the sender then replaces it."""
+    """Raise UnavailableError if the node is inactive, has another key or was emptied since it signed."""
     _check_node_receipt(consortium_id, config.nodes.get(receipt.node_id), claim, receipt)
 
 
@@ -221,7 +221,8 @@ def _check_node_receipt(
 ) -> None:
     if node is None or node.state != "active":
         raise UnavailableError(f"shard {claim.shard_index} is on node {receipt.node_id}, which is not active")
-    if not is_signature_valid(node.endpoint.public_key, Tag.RECEIPT, consortium_id, claim, receipt.signature):
+    value = claim.build_signed_value(node.empty_start_count)
+    if not is_signature_valid(node.endpoint.public_key, Tag.RECEIPT, consortium_id, value, receipt.signature):
         raise UnavailableError(f"the receipt of {node.name} for shard {claim.shard_index} is invalid")
 
 

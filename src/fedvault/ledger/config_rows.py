@@ -16,22 +16,27 @@ from fedvault.formats.repair import NodeState
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.ledger.tables import Table, Tables, build_key
 
-# A node's `state`, its `reinstatement_count`, and the fields of its `loss_history`.
-_NodeFields: TypeAlias = tuple[NodeState, int, tuple[Declarer, int, int] | None]
-_INITIAL_FIELDS: _NodeFields = ("active", 0, None)
+# A node's `state`, its `reinstatement_count`, the fields of its `loss_history`, and its `empty_start_count`.
+_NodeFields: TypeAlias = tuple[NodeState, int, tuple[Declarer, int, int] | None, int]
+_INITIAL_FIELDS: _NodeFields = ("active", 0, None, 0)
 
 
 def _get_node_fields(node: StorageNode) -> _NodeFields:
-    return node.state, node.reinstatement_count, astuple(node.loss_history) if node.loss_history else None
+    history = astuple(node.loss_history) if node.loss_history else None
+    return node.state, node.reinstatement_count, history, node.empty_start_count
 
 
 def _replace_node_fields(config: Config, fields: Mapping[int, _NodeFields]) -> Config:
     def replace_node(node: StorageNode) -> StorageNode:
         if node.node_id not in fields:
             return node
-        state, count, history = fields[node.node_id]
+        state, count, history, start_count = fields[node.node_id]
         return replace(
-            node, state=state, reinstatement_count=count, loss_history=history and LossHistory(*history)
+            node,
+            state=state,
+            reinstatement_count=count,
+            loss_history=history and LossHistory(*history),
+            empty_start_count=start_count,
         )
 
     members = (

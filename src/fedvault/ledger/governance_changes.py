@@ -162,8 +162,7 @@ def _add_organization(config: Config, organization: Organization, node_ids: Iter
     if isinstance(organization, Auditor):
         return replace(config, auditors=(*config.auditors, organization))
     nodes = tuple(
-        replace(node, node_id=next(node_ids), state="active", reinstatement_count=0, loss_history=None)
-        for node in organization.storage_nodes
+        StorageNode(next(node_ids), node.name, node.endpoint) for node in organization.storage_nodes
     )
     member = _check_node_count(replace(organization, storage_nodes=nodes))
     return replace(config, members=(*config.members, member))

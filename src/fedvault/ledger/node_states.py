@@ -10,6 +10,7 @@ from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.config import Config, Declarer, LossHistory, Member, StorageNode
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import (
+    EmptyStartRecord,
     LossClaim,
     NodeLossRecord,
     NodeState,
@@ -19,7 +20,7 @@ from fedvault.formats.repair import (
     TimedNodeLossRecord,
 )
 from fedvault.formats.statements import ValidatorSignatures
-from fedvault.ledger.budgets import CONFIG_CHANGES, NODE_CHANGES
+from fedvault.ledger.budgets import CONFIG_CHANGES, EMPTY_STARTS, NODE_CHANGES
 from fedvault.ledger.config_rules import check_config, count_missing_slots, count_surviving_slots
 from fedvault.ledger.proofs import verify_votes
 from fedvault.ledger.transition import Transition
@@ -40,14 +41,19 @@ def _replace_member(config: Config, member: Member, **fields: object) -> Config:
     return replace(config, members=tuple(members))
 
 
+def _replace_node(config: Config, changed: StorageNode) -> Config:
+    owner = config.node_owners[changed.node_id]
+    nodes = tuple(changed if item.node_id == changed.node_id else item for item in owner.storage_nodes)
+    return _replace_member(config, owner, storage_nodes=nodes)
+
+
 def _replace_node_state(
     config: Config, node_id: int, state: NodeState, history: LossHistory | None = None
 ) -> Config:
-    owner, node = config.node_owners[node_id], config.nodes[node_id]
+    node = config.nodes[node_id]
     reinstatement_count = node.reinstatement_count + (state == "active" and node.state != "active")
     changed = replace(node, state=state, reinstatement_count=reinstatement_count, loss_history=history)
-    nodes = tuple(changed if item is node else item for item in owner.storage_nodes)
-    return _replace_member(config, owner, storage_nodes=nodes)
+    return _replace_node(config, changed)
 
 
 def check_sequence(change: NodeStateChange, expected: int) -> None:
@@ -200,3 +206,17 @@ def apply_own_node_state(transition: Transition, record: OwnNodeStateRecord) -> 
     _check_votes(transition, Tag.NODE_CHANGE_TIME, [(change, item) for item in record.times_ms], record.votes)
     NODE_CHANGES.charge(transition, node.name)
     transition.put_config(changed)
+
+
+def apply_empty_start(transition: Transition, record: EmptyStartRecord) -> None:
+    """The node keeps its state and the votes against it."""
+    config, value = transition.config, (record.node_id, record.sequence)
+    get_node_owner(config, record.node_id)
+    node = config.nodes[record.node_id]
+    transition.check_signature([node.endpoint.public_key], Tag.EMPTY_START, value, record.signature)
+    transition.claim_unique(0, f"empty_start/{record.node_id}/{record.sequence}")
+    if record.sequence != node.empty_start_count:
+        message = f"the record has sequence={record.sequence}, expected {node.empty_start_count}"
+        raise RefusedError(message, "replay")
+    EMPTY_STARTS.charge(transition, node.name)
+    transition.put_config(_replace_node(config, replace(node, empty_start_count=record.sequence + 1)))

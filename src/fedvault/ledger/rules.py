@@ -11,6 +11,7 @@ from fedvault.formats.evaluations import EvaluationRecord, EvaluationWithdrawalR
 from fedvault.formats.key_records import KeyConfirmationRecord, KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import Record, get_record_kind, get_record_round
 from fedvault.formats.repair import (
+    EmptyStartRecord,
     NodeStateRecord,
     OwnNodeStateRecord,
     RelocationRecord,
@@ -68,6 +69,7 @@ _VERSION_3_KINDS: dict[type, Rule] = {
     KeyConfirmationRecord: auditor_access.apply_key_confirmation,
     TimedNodeLossRecord: node_states.apply_node_loss,
     OwnNodeStateRecord: node_states.apply_own_node_state,
+    EmptyStartRecord: node_states.apply_empty_start,
     round_records.OverdueRecord: decisions.apply_overdue,
 }
 _ALL_VERSION_2_RULES = _VERSION_1_KINDS | _VERSION_2_KINDS | VERSION_2_RULES

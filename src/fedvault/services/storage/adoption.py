@@ -14,6 +14,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedvault.errors import InvalidInputError
+from fedvault.formats.encoding import Tag
+from fedvault.formats.repair import EmptyStartRecord
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.owner_marker import DirectoryOwner, ForeignDirectoryError, write_marker
 from fedvault.services.storage.assignments import FIRST_POSITION
@@ -78,12 +80,23 @@ async def _check_files(node: NodeContext, keys: list[ShardKey]) -> None:
             raise ForeignDirectoryError(node.files.directory.parent, description)
 
 
+async def _void_receipts(node: NodeContext) -> None:
+    """No repair covers a shard before its certificate, so an earlier disk's receipts must not commit."""
+    if node.replica.config.version > 2:
+        value = node.node_id, node.replica.config.nodes[node.node_id].empty_start_count
+        signature = node.key.sign(Tag.EMPTY_START, node.consortium_id, value)
+        proof = await node.ledger.submit_record(EmptyStartRecord(*value, signature))
+        await node.follower.wait_for_height(proof.header.height, None)
+
+
 async def adopt_directory(node: NodeContext, owner: DirectoryOwner) -> None:
     """Write the marker, or raise ForeignDirectoryError. The replica must have caught up."""
     if keys := await asyncio.to_thread(node.files.list_keys):
         await _check_files(node, random.sample(keys, min(len(keys), SAMPLE_SIZE)))
-    elif shard_count := node.database.get_totals().assigned_count:
-        directory = node.files.directory.parent
-        logger.error("%s has none of its %d shards; check that its disk is mounted", directory, shard_count)
-        node.database.put_property(DATA_LOSS_PROPERTY, time.time())
+    else:
+        await _void_receipts(node)
+        if shard_count := node.database.get_totals().assigned_count:
+            path = node.files.directory.parent
+            logger.error("%s has none of its %d shards; check that its disk is mounted", path, shard_count)
+            node.database.put_property(DATA_LOSS_PROPERTY, time.time())
     write_marker(node.files.directory.parent, owner)

@@ -147,7 +147,8 @@ class NodeContext:
         return None
 
     def sign_receipt(self, claim: ReceiptClaim) -> Receipt:
-        return Receipt(self.node_id, self.key.sign(Tag.RECEIPT, self.consortium_id, claim))
+        value = claim.build_signed_value(self.replica.config.nodes[self.node_id].empty_start_count)
+        return Receipt(self.node_id, self.key.sign(Tag.RECEIPT, self.consortium_id, value))
 
     def mark_damaged(self, position: Position, key: ShardKey, reason: str) -> None:
         """Queue the shard for repair in place, if it is assigned to this node."""

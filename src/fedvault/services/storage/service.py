@@ -82,7 +82,7 @@ async def _adopt_unmarked_directory(options: ServiceOptions, node: NodeContext) 
             discard_database(options.data_directory / DATABASE_FILE_NAME)
             raise
         except FedvaultError as error:
-            logger.warning("cannot identify the owner of %s yet: %s", options.data_directory, error)
+            logger.warning("cannot adopt %s yet: %s", options.data_directory, error)
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
