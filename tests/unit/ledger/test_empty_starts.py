@@ -7,6 +7,7 @@ from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.blobs import list_holders
 from fedvault.ledger.budgets import EMPTY_STARTS
 from fedvault.ledger.config_rows import find_config
+from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.consortium import Consortium
 from tests.support.repair import (
     create_empty_start_record,
@@ -74,7 +75,7 @@ def test_record_changes_only_the_count_and_only_once_with_the_nodes_key(store):
     consortium.commit(ledger, record)
     assert ledger.head.config.nodes[2] == replace(node, empty_start_count=1)
     assert find_config(ledger.tables, ledger.head.config.digest) == ledger.head.config
-    with pytest.raises(RefusedError):
+    with pytest.raises(DuplicateRecordError):
         consortium.commit(ledger, record)
 
 
