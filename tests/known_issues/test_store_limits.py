@@ -1,11 +1,7 @@
 """Known issues that need an operator before a shard or a storage node recovers."""
 
-import sqlite3
-
-from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.errors import RefusedError
 from fedvault.ledger.repair import MAX_FORCED_DEPARTURES_PER_SLOT
-from fedvault.services.storage.assignments import AssignmentDatabase
-from fedvault.services.storage.database_file import is_corruption
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.consortium import Consortium
 from tests.support.repair import (
@@ -15,8 +11,6 @@ from tests.support.repair import (
     create_update_on_nodes,
     get_entry,
 )
-
-USER_VERSION_OFFSET = 60
 
 
 @known_issue
@@ -42,19 +36,3 @@ def test_shard_moves_after_its_only_possible_member_has_replaced_many_disks():
             assert move_count == MAX_FORCED_DEPARTURES_PER_SLOT and "may not move" in str(error)
             raise KnownIssueError("the shard stays on its lost node") from error
         set_state(holder, "active")
-
-
-@known_issue
-def test_flipped_bit_in_a_databases_format_version_counts_as_corruption(tmp_path):
-    path = tmp_path / "assignments.sqlite"
-    AssignmentDatabase(path).close()
-    contents = bytearray(path.read_bytes())
-    contents[USER_VERSION_OFFSET + 2] ^= 4
-    path.write_bytes(contents)
-    try:
-        AssignmentDatabase(path).close()
-    except InvalidInputError as error:
-        assert "has format version" in str(error)
-        raise KnownIssueError("the node exits at each start") from error
-    except sqlite3.DatabaseError as error:
-        assert is_corruption(error)

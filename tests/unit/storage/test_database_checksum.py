@@ -53,6 +53,18 @@ def read_rows(path, contents):
         return [database.execute(f"SELECT * FROM {table}").fetchall() for table in tables]
 
 
+def test_flipped_bit_in_the_format_version_counts_as_corruption(tmp_path):
+    path, user_version_offset = tmp_path / "database", 60
+    contents = write_rounds(path, range(1))
+    for bit_index in range(32):
+        damaged = bytearray(contents)
+        damaged[user_version_offset + bit_index // 8] ^= 1 << bit_index % 8
+        path.write_bytes(damaged)
+        with pytest.raises(sqlite3.DatabaseError) as raised:
+            AssignmentDatabase(path)
+        assert is_corruption(raised.value)
+
+
 def test_flipped_bit_is_detected_or_changes_no_row(tmp_path):
     contents = write_rounds(tmp_path / "original", range(3))
     expected, refused_count = read_rows(tmp_path / "copy", contents), 0

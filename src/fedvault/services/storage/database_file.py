@@ -93,6 +93,9 @@ class DatabaseFile:
             except sqlite3.OperationalError as error:
                 self._move_to_memory(error, self._path)
         (version,) = self.execute("PRAGMA user_version").fetchone()
+        if version and (version ^ self._version).bit_count() == 1:
+            # A later release must choose a version that differs from the earlier ones in at least two bits.
+            raise sqlite3.DatabaseError(f"user_version={version} differs from {self._version} in one bit")
         if version not in (0, self._version):
             raise InvalidInputError(f"{self._path} has format version {version}, expected {self._version}")
         if version == 0:
