@@ -74,19 +74,16 @@ def test_drained_node_keeps_a_shard_whose_new_holder_only_returns_the_drained_no
 
 
 @pytest.mark.parametrize(
-    ("excess_count", "wiped_count", "file_bytes", "is_kept"),
-    [(0, 1, 2**46, True), (1, 1, 2**46, False), (1, 3, 2**46, True), (1, 1, 1, True)],
+    ("excess_count", "wiped_count", "is_kept"), [(0, 1, True), (1, 1, False), (1, 3, True)]
 )
-def test_unproven_copy_is_deleted_only_above_its_senders_limit_without_room_and_if_it_can_be_rebuilt(
-    store, excess_count, wiped_count, file_bytes, is_kept
+def test_unproven_copy_above_its_senders_limit_is_kept_only_if_it_cannot_be_rebuilt(
+    store, excess_count, wiped_count, is_kept
 ):
     holders, (name, path) = locate_shards(store, 0), plant_copy(store)
     key = ShardKey.from_file_name(path.name)
     with closing(AssignmentDatabase(store.get_data_directory(name) / DATABASE_FILE_NAME)) as database:
         for index in range(collector.MAX_RETAINED_SHARDS_PER_SENDER + excess_count):
-            database.add_unassigned(
-                key._replace(generation=index), file_bytes, "sender", NEVER if index else 0
-            )
+            database.add_unassigned(key._replace(generation=index), 1, "sender", NEVER if index else 0)
     store.wipe(*holders[:wiped_count])
     store.start(name)
     wait_for_decision(store, name, path)
@@ -99,9 +96,10 @@ def test_file_of_an_unreachable_generation_is_collected(store):
     wait_until(lambda: not path.exists())
 
 
-def test_file_of_an_unreachable_generation_is_kept_while_the_blob_needs_it(store):
+@pytest.mark.parametrize("wiped_count", [1, 3])
+def test_file_of_an_unreachable_generation_is_kept_until_the_holder_proves_its_shard(store, wiped_count):
     holders, (name, path) = locate_shards(store, 0), plant_copy(store, generation=2**40)
-    store.wipe(*holders[:3])
+    store.wipe(*holders[:wiped_count])
     store.start(name)
     wait_for_decision(store, name, path)
     assert path.exists()

@@ -68,7 +68,7 @@ def test_blobs_whose_repair_one_member_blocks_get_no_node_declared_lost(store, m
 
 
 @known_issue
-def test_only_real_copy_is_kept_on_a_node_without_room(store, tmp_path, monkeypatch):
+def test_only_real_copy_is_kept_when_its_sender_exceeds_its_limit(store, tmp_path, monkeypatch):
     """The shard's holder proves nothing, and the other holders' confirmations can be false."""
     ledger, node = store[1], create_node(tmp_path, round_number=0)
     node.replica.apply_blocks(list_committed_blocks(ledger, 1))
@@ -77,7 +77,7 @@ def test_only_real_copy_is_kept_on_a_node_without_room(store, tmp_path, monkeypa
     node.files.get_path(key).parent.mkdir()
     node.files.get_path(key).touch()
     for index in range(collector.MAX_RETAINED_SHARDS_PER_SENDER + 1):
-        node.database.add_unassigned(key._replace(generation=index), 2**46, "sender", NEVER if index else 0)
+        node.database.add_unassigned(key._replace(generation=index), 1, "sender", NEVER if index else 0)
     node.fetch_entry = mock.AsyncMock(return_value=entry)
     monkeypatch.setattr(collector, "verify_copy", mock.AsyncMock(return_value=False))
     monkeypatch.setattr(collector, "find_confirming_holders", mock.AsyncMock(return_value=[4, 6]))

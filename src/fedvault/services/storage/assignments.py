@@ -277,9 +277,6 @@ class AssignmentDatabase(DatabaseFile):
         query = f"SELECT count(*) FROM unassigned WHERE sender = (SELECT sender FROM unassigned WHERE {_KEY})"
         return int(self.execute(query, key).fetchone()[0])
 
-    def set_sender(self, key: ShardKey, sender: str) -> None:
-        self.execute(f"UPDATE unassigned SET sender = ? WHERE {_KEY}", (sender, *key))
-
     def add_unassigned(self, key: ShardKey, size: int, sender: str | None, check_at: float) -> None:
         query = "INSERT INTO unassigned VALUES (?, ?, ?, ?, ?, ?, NULL, ?) ON CONFLICT DO NOTHING"
         self.execute(query, (*key, size, sender, check_at))

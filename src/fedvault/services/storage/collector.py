@@ -34,8 +34,6 @@ TRASH_SECONDS = 86_400.0
 PURGE_INTERVAL_SECONDS = 3600.0
 # This count is below a repairer's upload limit, so that a holder that proves nothing cannot use that up.
 MAX_RETAINED_SHARDS_PER_SENDER = 64
-# The sender of each file that was above its real sender's limit, or whose move never committed.
-RELEASED_SENDER = "(released)"
 
 logger = logging.getLogger(__name__)
 
@@ -81,22 +79,15 @@ class Collector:
     async def _is_redundant(self, key: ShardKey, entry: BlobEntry) -> bool:
         """Return whether the certified shard in the file `key` is safe without that file.
 
-        A lying member could otherwise fill the disk with shards that it never proves. So once the unassigned
-        files exceed the room for updates, it suffices that the other holders can rebuild the shard. That
-        applies to a move that never committed, and above a sender's limit. A file that was assigned to this
-        node, or that it found on its disk, has no sender.
+        A lying member could otherwise fill the disk with shards that it never proves. So above a sender's
+        limit, it suffices that the other holders can rebuild the shard.
+        A file that was assigned to this node, or that it found on its disk, has no sender.
         """
         node = self._node
         await node.pacer.wait_for_budget("maintenance", compute_file_size(entry.blob.header))
         if await verify_copy(node, entry, key):
             return True
-        is_uncommitted = key.generation > entry.generations[key.shard_index]
-        sender_count = self._database.count_sender_shards(key)
-        if not is_uncommitted and sender_count <= MAX_RETAINED_SHARDS_PER_SENDER:
-            return False
-        if sender_count:
-            self._database.set_sender(key, RELEASED_SENDER)
-        if node.quota.has_capacity(self._database.get_totals().unassigned_bytes, "update"):
+        if self._database.count_sender_shards(key) <= MAX_RETAINED_SHARDS_PER_SENDER:
             return False
         holder = entry.holders[key.shard_index]
         sources = await find_confirming_holders(
