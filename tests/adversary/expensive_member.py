@@ -34,6 +34,7 @@ ACTIVE_NODE_COUNT = 2 * (MAX_DEPARTURES_PER_SLOT + 1) + 1
 SPENT_BUDGETS = {
     budgets.CONFIG_CHANGES,
     budgets.NODE_CHANGES,
+    budgets.EMPTY_STARTS,
     budgets.KEY_ROTATIONS,
     budgets.GOVERNANCE_BYTES,
     budgets.SHARE_BYTES,
@@ -145,6 +146,11 @@ class ExpensiveMember:
             if is_due and self.get_balance(budgets.NODE_CHANGES, node.name):
                 self._build_and_commit(repair.create_own_state_record, node_id, "active", time_ms)
                 self._build_and_commit(repair.create_loss_record, node_id, time_ms=time_ms)
+
+    def _spend_empty_starts(self):
+        for node in self._head.config.members_by_name[NAME].storage_nodes:
+            for _ in range(self.get_balance(budgets.EMPTY_STARTS, node.name)):
+                self._build_and_commit(repair.create_empty_start_record, node.node_id)
 
     def _spend_key_rotation(self):
         """One charge starts an epoch and both generations. Disabling the submit key before it is free."""
@@ -265,6 +271,7 @@ class ExpensiveMember:
         for _ in range(round_count):
             self._enlarge_config()
             self._spend_node_changes()
+            self._spend_empty_starts()
             self._spend_config_changes()
             # The round awaits these keys, so each generation stores the round's config too.
             for key in self._head.round_config.group_keys:
