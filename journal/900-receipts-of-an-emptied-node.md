@@ -19,3 +19,4 @@ but a node that restarts often would exhaust any budget, and could then take no 
 **Tests.** `test_empty_starts.py`, `test_sender_that_dies_after_the_commit_leaves_a_readable_update`. The tests of the sender's check now restore backups.
 
 **Cost.** A new record in version 3, and one commit before a new or emptied node is ready. After 16 such starts, a node waits up to 72 periods.
+The most expensive member adds 64 MB to the ledger on its first day, where the bound was 56 MB.

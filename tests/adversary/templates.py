@@ -285,6 +285,12 @@ class Templates:
     def create_member(self) -> Member:
         return self._mutator.build_struct(Member, storage_nodes=(self._mutator.create_struct(StorageNode),))
 
+    def create_admission_proposal(self) -> governance.Proposal:
+        """Most proposals are observed ones, so few would otherwise contain a member and its nodes."""
+        if self._generator.random() < 0.1:
+            change = self._mutator.build_struct(governance.AddMember)
+            return self._mutator.build_struct(governance.Proposal, changes=(change,))
+
     def create_node_addition(self) -> governance.AddStorageNode:
         endpoint = Endpoint(self._choice(self._mutator.addresses), self._generate_public_key())
         return governance.AddStorageNode(len(self._view.member.storage_nodes), endpoint)

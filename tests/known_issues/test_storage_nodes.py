@@ -4,9 +4,11 @@ from msgspec.structs import replace
 
 from fedvault.formats.state import UpdateEntry
 from fedvault.services.storage.pacer import HANDSHAKE_COST_BYTES, Pacer
+from fedvault.services.storage.repairer_election import MAX_TERM_SECONDS
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.node_faults import find_first_vote_minute
 from tests.support.storage_node import create_node
+from tests.unit.storage.test_repairer_election import LOST_NODE, STEP_SECONDS, Holder
 
 
 @known_issue
@@ -15,6 +17,16 @@ def test_node_that_has_its_shard_only_for_a_challenge_is_declared_lost(monkeypat
     assert find_first_vote_minute(monkeypatch, [1] * 60) is not None
     if find_first_vote_minute(monkeypatch, ([1] * 19 + [0]) * 72) is None:
         raise KnownIssueError("a node that lacks its shard 95% of the time gets no vote in a day")
+
+
+@known_issue
+def test_holder_takes_over_a_blob_whose_repairer_works_only_on_others(tmp_path):
+    holder = Holder(tmp_path)
+    holder.set_node_state(LOST_NODE, "lost")
+    elected_count = holder.count_elected_steps(MAX_TERM_SECONDS)
+    assert holder.count_elected_steps(STEP_SECONDS) == 1
+    if not elected_count:
+        raise KnownIssueError("the blob waits for the end of its repairer's term")
 
 
 def is_restoration_paced(directory, clock, update_bytes):
