@@ -7,8 +7,8 @@ from fedvault.services.storage.pacer import HANDSHAKE_COST_BYTES, Pacer
 from fedvault.services.storage.repairer_election import MAX_TERM_SECONDS
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.node_faults import find_first_vote_minute
+from tests.support.repair_election import LOST_NODE, STEP_SECONDS, Holder
 from tests.support.storage_node import create_node
-from tests.unit.storage.test_repairer_election import LOST_NODE, STEP_SECONDS, Holder
 
 
 @known_issue
