@@ -96,10 +96,9 @@ def test_file_of_an_unreachable_generation_is_collected(store):
     wait_until(lambda: not path.exists())
 
 
-@pytest.mark.parametrize("wiped_count", [1, 3])
-def test_file_of_an_unreachable_generation_is_kept_until_the_holder_proves_its_shard(store, wiped_count):
+def test_file_of_an_unreachable_generation_is_kept_while_the_blob_needs_it(store):
     holders, (name, path) = locate_shards(store, 0), plant_copy(store, generation=2**40)
-    store.wipe(*holders[:wiped_count])
+    store.wipe(*holders[:3])
     store.start(name)
     wait_for_decision(store, name, path)
     assert path.exists()

@@ -79,15 +79,16 @@ class Collector:
     async def _is_redundant(self, key: ShardKey, entry: BlobEntry) -> bool:
         """Return whether the certified shard in the file `key` is safe without that file.
 
-        A lying member could otherwise fill the disk with shards that it never proves. So above a sender's
-        limit, it suffices that the other holders can rebuild the shard.
+        A lying member could otherwise fill the disk with shards that it never proves. So for a move that
+        never committed, and above a sender's limit, it suffices that the other holders can rebuild the shard.
         A file that was assigned to this node, or that it found on its disk, has no sender.
         """
         node = self._node
         await node.pacer.wait_for_budget("maintenance", compute_file_size(entry.blob.header))
         if await verify_copy(node, entry, key):
             return True
-        if self._database.count_sender_shards(key) <= MAX_RETAINED_SHARDS_PER_SENDER:
+        is_uncommitted = key.generation > entry.generations[key.shard_index]
+        if not is_uncommitted and self._database.count_sender_shards(key) <= MAX_RETAINED_SHARDS_PER_SENDER:
             return False
         holder = entry.holders[key.shard_index]
         sources = await find_confirming_holders(
