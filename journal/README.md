@@ -517,6 +517,11 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [890](890-checks-after-the-first-fixes.md) | Checks after the fixes of entries 695 to 885 | Holds |
 | [891](891-a-reader-after-a-socket-error.md) | A reader after a socket error | Holds |
 | [892](892-a-timeout-of-0-that-was-not-deferred.md) | A timeout of 0 that was not deferred | Holds |
+| [900](900-receipts-of-an-emptied-node.md) | The ledger accepted the receipts of replaced disks | Holds |
+| [901](901-flipped-format-version.md) | A flipped bit in the format version stopped a node | Holds |
+| [902](902-unproven-copies-stay.md) | Two failed attempts to keep every unproven copy | Holds |
+| [903](903-liars-that-no-check-excludes.md) | Three faults of lying holders that stay open | Holds |
+| [904](904-reserve-after-a-drain.md) | The larger repair reserve after a drain is no bug | Holds |
 | [930](930-late-rollback.md) | A late approval of a rollback abandoned correct models | Holds |
 | [931](931-rollback-in-the-last-round.md) | A rollback finished its task without a RISK line | Holds |
 | [932](932-less-parity-while-slots-are-missing.md) | Fewer parity shards needed no RISK line while slots were missing | Holds |
