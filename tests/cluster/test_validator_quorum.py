@@ -1,29 +1,50 @@
 """No change of the validators leaves the ledger without a quorum."""
 
 import shutil
+from functools import partial
 
-import pytest
-
+from fedvault.home.directory import Home
 from fedvault.home.identity import read_public_file
+from fedvault.home.unused_validator_key import mark_validator_key_used
 from fedvault.local_cluster.creation import list_processes
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import run_cli
 
 
-@pytest.mark.parametrize("is_started_early", [True, False])
-def test_newcomer_completes_the_quorum_while_a_founder_is_down(create_cluster, is_started_early):
-    cluster = create_cluster(4, storage_nodes=1, storage={"data_shards": 1, "parity_shards": 1})
-    cluster.kill("member-03-validator")
-    home = cluster.get_member_home("east")
-    options = "--name", "east", "--region", "east", "--host", "127.0.0.1", "--role", "validator"
-    run_cli("found", "member", "--home", home, *options, "--base-port", cluster.spare_ports[0])
+def create_validator_member(cluster, name, port):
+    """Return the public file of a newcomer whose home, like a server's, cannot give it a first vote log."""
+    home = cluster.get_member_home(name)
+    options = "--name", name, "--region", name, "--host", "127.0.0.1", "--role", "validator"
+    run_cli("found", "member", "--home", home, *options, "--base-port", port)
     shutil.copy(cluster.genesis_path, home)
+    mark_validator_key_used(Home(home))
     cluster.add_processes(*list_processes(read_public_file(home / "public.json"), is_aggregator=False))
-    if is_started_early:
-        cluster.start("east-validator", wait=False)
-    execute_proposal(cluster, "--add", home / "public.json")
+    return home / "public.json"
+
+
+def read_refusal(cluster, *options):
+    arguments = "governance", "propose", "--reason", "test", *options
+    return cluster.run_cli(*arguments, home="member-00", expected_status=2)["message"]
+
+
+def test_admission_whose_quorum_needs_a_new_or_returning_validator_is_refused(create_cluster):
+    cluster = create_cluster(4, storage_nodes=1, storage={"data_shards": 1, "parity_shards": 1})
+    east, west = map(partial(create_validator_member, cluster), ("east", "west"), cluster.spare_ports)
+    message = read_refusal(cluster, "--add", east, "--add", west)
+    assert "it needs 5 of 6 validators" in message and "admit fewer at a time" in message
+
+    cluster.kill("member-03-validator")
+    message = read_refusal(cluster, "--add", east)
+    assert "member-03 are down" in message and "east are new" in message
+    execute_proposal(cluster, "--add", east, "--remove-role", "member-03", "validator")
     cluster.start("east-validator")
     cluster.run_round()
+
+    # A returning validator reports a vote log, which it may discard after its readmission.
+    cluster.start("member-03-validator", wait=False)
+    cluster.kill("member-02-validator")
+    message = read_refusal(cluster, "--add-role", "member-03", "validator")
+    assert "member-02 are down" in message and "member-03 are new" in message
 
 
 def test_removal_that_would_halt_the_ledger_is_neither_proposed_nor_approved(create_cluster):

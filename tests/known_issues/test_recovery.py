@@ -10,7 +10,7 @@ from fedvault.services.validator.ledger_database import CorruptDatabaseError, Le
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.simulation.node import copy_store
 from tests.simulation.recovery import lose_blocks, wait_for_commit
-from tests.simulation.scenario import Partition, Scenario, ValidatorChange
+from tests.simulation.scenario import Partition, Scenario
 from tests.simulation.simulation import Simulation, use_hash_signatures
 from tests.support.grown_consortium import LATER, RESTORED, grow_consortium, restore_disks
 from tests.support.validator_cluster import run_scenario
@@ -47,25 +47,6 @@ def test_isolated_founders_with_old_disks_and_old_homes_confirm_no_head(tmp_path
                 raise KnownIssueError(f"3 of 10 validators confirm a head of epoch {header.epoch}")
 
     run_scenario(tmp_path, scenario)
-
-
-@known_issue
-def test_ledger_commits_if_its_quorum_needs_a_newcomer_without_a_vote_log():
-    """One founder is down. The newcomer's home has only its keys, and it starts after the admission."""
-    with use_hash_signatures():
-        simulation = Simulation(
-            Scenario(4, 60_000, (ValidatorChange(1000, "add"),), offline_indexes=(3, 4)), 0
-        )
-        founders = simulation.nodes[:3]
-        simulation.advance_time(1000)
-        simulation.wait_until(lambda: all(node.replica.validators.epoch for node in founders), "no admission")
-        newcomer, height = simulation.nodes[4], founders[0].height
-        newcomer.log = None
-        newcomer.start()
-        simulation.advance_time(simulation.now_ms + 20_000)
-    assert newcomer.height >= height
-    if founders[0].height == height:
-        raise KnownIssueError("four of five validators run, and no block commits")
 
 
 @known_issue

@@ -18,10 +18,10 @@ from fedvault.runtime.tasks import set_stage, start_tasks
 ANSWER_TIMEOUT_SECONDS = 8.0
 
 
-async def _wait_for_vote_log(pool: ConnectionPool, endpoint: Endpoint) -> None:
+async def _wait_until_ready(pool: ConnectionPool, endpoint: Endpoint) -> None:
     while True:
         with suppress(FedvaultError):
-            if (await pool.call(endpoint, GetStatus(), Status)).gauges.get("has_vote_log"):
+            if (await pool.call(endpoint, GetStatus(), Status)).state == "ready":
                 return
         await asyncio.sleep(RETRY_SECONDS)
 
@@ -29,39 +29,40 @@ async def _wait_for_vote_log(pool: ConnectionPool, endpoint: Endpoint) -> None:
 async def check_validator_quorum(ledger: LedgerClient, head: Head, changes: Sequence[Change]) -> None:
     """Raise InvalidInputError if `changes` leave too few validators that can vote.
 
-    A newcomer whose key has never been in the set counts without an answer, because it starts with its first
-    log. A current validator is asked under its current key, because a replaced key gives it no log.
+    Only a current validator that is ready counts. A new or returning one may lack a vote log, which it then
+    gets only from a quorum of the others. A replaced key gives no log, so the current key is asked.
     """
     try:
         config = apply_changes(head.config, head.round_config, changes)
     except FedvaultError:
         # The ledger does not execute such changes, and gives the reason itself.
         return
-    if config.validator_endpoints.keys() == head.config.validator_endpoints.keys():
+    current, names = head.config.validator_endpoints, config.validator_endpoints.keys()
+    if names == current.keys():
         return
-    used_keys = set(ledger.genesis.config.validator_keys).union(
-        *(proof.next_validator_keys for proof in ledger.verifier.epoch_proofs)
-    )
-    current = head.config.validator_endpoints
-    endpoints = {
-        name: current.get(name, item)
-        for name, item in config.validator_endpoints.items()
-        if name in current or item.public_key in used_keys
-    }
-    count = len(config.validators)
-    tolerated_count = count - compute_quorum(count)
+    remaining, quorum = [name for name in names if name in current], compute_quorum(len(names))
     set_stage("checking that a quorum of the validators after this proposal is running")
     async with start_tasks(
-        *(_wait_for_vote_log(ledger.validators.pool, item) for item in endpoints.values())
+        *(_wait_until_ready(ledger.validators.pool, current[name]) for name in remaining)
     ) as tasks:
         with suppress(TimeoutError):
             async with asyncio.timeout(ANSWER_TIMEOUT_SECONDS):
-                while len(pending := [task for task in tasks if not task.done()]) > tolerated_count:
+                while len(pending := [task for task in tasks if not task.done()]) > max(
+                    len(remaining) - quorum, 0
+                ):
                     await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-        silent = [name for name, task in zip(endpoints, tasks, strict=True) if not task.done()]
-    if len(silent) > tolerated_count:
-        raise InvalidInputError(
-            f"this proposal would halt the ledger: it needs {count - tolerated_count} of {count} "
-            f"validators, and those of {', '.join(silent)} are down or have no vote log; start them, or "
-            "remove them in the same proposal"
+        silent = [name for name, task in zip(remaining, tasks, strict=True) if not task.done()]
+    if len(remaining) - len(silent) >= quorum:
+        return
+    reasons = [f"this proposal would halt the ledger: it needs {quorum} of {len(names)} validators"]
+    if silent:
+        reasons.append(
+            f"Those of {', '.join(silent)} are down or recovering; start them, or remove their validator "
+            "role in the same proposal"
         )
+    if added := [name for name in names if name not in current]:
+        reasons.append(
+            f"Those of {', '.join(added)} are new, and count only once they vote"
+            + ("; admit fewer at a time" if len(added) > 1 else "")
+        )
+    raise InvalidInputError(". ".join(reasons))

@@ -148,29 +148,25 @@ def test_only_a_validator_that_is_up_to_date_names_the_cause_of_a_refusal(tmp_pa
     run_scenario(tmp_path, scenario)
 
 
-def test_newcomers_with_only_their_keys_complete_the_quorum_if_they_start_before_the_admission(tmp_path):
+def test_newcomer_with_only_its_key_gets_its_vote_log_from_a_quorum(tmp_path):
     async def scenario(cluster):
-        changes = [SetParameters(governance_threshold=5)]
-        for member in map(create_member, (4, 5)):
-            endpoint = replace(member.validator, address=reserve_address(cluster.stack))
-            changes.append(AddMember(replace(member, validator=endpoint)))
-            options = create_validator_home(tmp_path, cluster.consortium.genesis, member.name)
-            mark_validator_key_used(options.home)
-            cluster.options.append(options)
-            cluster.endpoints.append(endpoint)
-        cluster.start(4, 5)
-        while not all((item.data_directory / "votes.log").exists() for item in cluster.options):
-            await asyncio.sleep(0.05)
+        member = create_member(4)
+        endpoint = replace(member.validator, address=reserve_address(cluster.stack))
+        changes = SetParameters(governance_threshold=4), AddMember(replace(member, validator=endpoint))
+        options = create_validator_home(tmp_path, cluster.consortium.genesis, member.name)
+        mark_validator_key_used(options.home)
+        cluster.options.append(options)
+        cluster.endpoints.append(endpoint)
+        cluster.start(4)
         for record in create_approved_proposal(cluster.consortium, cluster.ledger.head, *changes):
             await cluster.submit_record(0, record)
-        await cluster.wait_until_ready(4, 5)
+        await cluster.wait_until_ready(4)
 
-        # An admitted key that has lost its log gets its next one only from a quorum.
-        await cluster.stop(5)
-        shutil.rmtree(cluster.options[5].data_directory)
-        cluster.start(5)
-        await cluster.wait_until_ready(5)
-        assert not list(cluster.options[5].data_directory.glob("votes*.discarded"))
+        await cluster.stop(4)
+        shutil.rmtree(options.data_directory)
+        cluster.start(4)
+        await cluster.wait_until_ready(4)
+        assert not list(options.data_directory.glob("votes*.discarded"))
 
     run_scenario(tmp_path, scenario)
 

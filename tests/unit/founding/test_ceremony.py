@@ -221,6 +221,15 @@ def test_newcomer_gets_one_first_vote_log(founding, tmp_path, uses_command):
         assert vote_log.VoteLog(directory).read_entries() == expected_entries
 
 
+def test_start_with_a_recovery_order_creates_no_first_vote_log(founding, tmp_path):
+    create_home(tmp_path / "newcomer", "newcomer")
+    write_json_file(tmp_path / "newcomer" / "genesis.json", GenesisFile(founding.genesis, {}))
+    (directory := tmp_path / "data").mkdir()
+    run_cli("validator", "recover", "--data-directory", directory)
+    initialize_newcomer(Home(tmp_path / "newcomer"), directory)
+    assert vote_log.VoteLog(directory).read_entries() is None
+
+
 def test_founder_gets_no_vote_log_from_a_start(founding, tmp_path):
     home = founding.homes["west"]
     write_json_file(home.directory / "genesis.json", GenesisFile(founding.genesis, {}))

@@ -34,7 +34,7 @@ def create_first_log(home: Path, data_directory: Path) -> None:
     if not initialize_validator(own_home, data_directory, own_home.genesis.consortium_id):
         raise InvalidInputError(
             f"{home} has no {UNUSED_KEY_FILE_NAME} for its validator key, so that key may have voted. Start "
-            "the validator: it gets a vote log by itself, before its admission or from a quorum of the others"
+            "the validator: it gets a vote log from a quorum of the others"
         )
     print_result({"data_directory": str(data_directory)}, f"{data_directory} has the validator's vote log")
 

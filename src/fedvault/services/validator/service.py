@@ -42,7 +42,7 @@ from fedvault.services.validator.bootstrap import fetch_blocks_when_stalled
 from fedvault.services.validator.change_log import log_commits
 from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
 from fedvault.services.validator.epoch_offers import OFFER_IDENTITY, EpochExchange, OfferEpochs
-from fedvault.services.validator.first_log import create_log_before_admission, initialize_newcomer
+from fedvault.services.validator.first_log import initialize_newcomer
 from fedvault.services.validator.known_epochs import KnownEpochs
 from fedvault.services.validator.ledger_database import (
     CorruptDatabaseError,
@@ -135,7 +135,7 @@ class Validator:
     def __init__(
         self, options: ServiceOptions, settings: ReplicaSettings, ledger: Ledger, log: VoteLog
     ) -> None:
-        self._options, self._ledger, self._log = options, ledger, log
+        self._options, self._ledger = options, ledger
         epochs = KnownEpochs(options, ledger)
         self.identity = ServerIdentity(options, lambda: options.find_endpoint(ledger.head.config))
         log_entries = files.load_vote_log(log)
@@ -179,7 +179,7 @@ class Validator:
         )
 
     async def run(self) -> None:
-        """Return when the key or the address has changed, or a newcomer has got its first vote log."""
+        """Return when the key or the address has changed."""
         server = self._server
         async with AsyncExitStack() as stack:
             stack.push_async_callback(self._peers.close)
@@ -201,7 +201,6 @@ class Validator:
                     self._exchange.list_addresses,
                 ),
                 self._exchange.run,
-                partial(create_log_before_admission, self._options, self._log),
             )
 
     def _find_identity(self, key: bytes) -> Identity | None:
