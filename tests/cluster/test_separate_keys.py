@@ -60,8 +60,11 @@ def test_home_without_the_monitor_key_replaces_it(cluster, tmp_path):
     assert [key["name"] for key in keys if not key["is_in_home"]] == ["monitor"]
 
 
-def test_home_with_only_the_admin_key_creates_a_task(cluster, tmp_path):
+@pytest.mark.parametrize("has_monitor_key", [False, True])
+def test_home_with_only_the_admin_key_creates_a_task(cluster, tmp_path, has_monitor_key):
     admin_home = copy_keys(cluster, tmp_path / "admin", "admin")
+    if has_monitor_key:
+        run_cli("keys", "rotate", "monitor", "--home", admin_home)
     options = ("--create-task", "second", "--model", OTHER_MODEL, "--reason", "test", "--json")
     approve_proposal(
         cluster, json.loads(run_cli("governance", "propose", *options, "--home", admin_home).stdout)

@@ -71,7 +71,7 @@ class Session:
 
     With `task=None`, the user has named none, and the session selects `default`.
 
-    Only `query_pool`, for the ledger, status requests and a proposed model 0, falls back to the admin key. A
+    Only `query_pool`, for the ledger and status requests, falls back to the monitor and admin keys. A
     pool keeps the key that a server has accepted, so one refusal by a lagging node would otherwise end its
     access to blobs.
     """
@@ -129,6 +129,16 @@ class Session:
             raise RefusedError(
                 f"{path} lacks the client key in force, and the admin key gives no access to blobs"
             )
+
+    def create_proposer_pool(self) -> ConnectionPool:
+        """Return a new pool with the client key in force, or else the admin key, to send a model 0."""
+        identities = self.ledger.shared.head.config.identities
+        for name in ("client", "admin"):
+            with suppress(InvalidInputError):
+                for key in self.home.load_signing_keys(name):
+                    if key.public_key in identities:
+                        return ConnectionPool(key)
+        raise RefusedError(f"{self.home.key_directory} has neither the client nor the admin key in force")
 
     def _get_update_geometry(self) -> Geometry:
         code = self.ledger.head.round_config.storage.code

@@ -36,7 +36,7 @@ async def upload_initial_model(
                 data = payload[start : start + INITIAL_MODEL_PART_BYTES]
                 request = StoreInitialModel(proposal_digest, fingerprint, index)
                 endpoint = config.active_aggregators[name].endpoint
-                await session.query_pool.call(
+                await pool.call(
                     endpoint,
                     request,
                     None,
@@ -61,9 +61,13 @@ async def upload_initial_model(
     committee = [item.organization for item in plan_partitions(session.genesis, config)[0].committee]
     substitutes = deque(name for name in config.active_aggregators if name not in committee)
     unfinished, start_time = [*committee], time.monotonic()
-    async with start_tasks(*map(send_with_substitutes, committee)) as uploads:
-        await has_threshold.wait()
-        await asyncio.wait(uploads, timeout=max(time.monotonic() - start_time, MIN_GRACE_SECONDS))
+    pool = session.create_proposer_pool()
+    try:
+        async with start_tasks(*map(send_with_substitutes, committee)) as uploads:
+            await has_threshold.wait()
+            await asyncio.wait(uploads, timeout=max(time.monotonic() - start_time, MIN_GRACE_SECONDS))
+    finally:
+        await pool.close()
     if len(holders) < threshold:
         raise UnavailableError(
             f"{len(holders)} aggregators took model 0, expected {threshold}; {'; '.join(errors)}"

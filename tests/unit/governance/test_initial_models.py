@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -22,7 +23,8 @@ def upload_model(down_members):
         if endpoint in down_endpoints:
             raise UnavailableError("connection refused")
 
-    session = SimpleNamespace(genesis=GENESIS, query_pool=SimpleNamespace(call=call_aggregator))
+    pool = SimpleNamespace(call=call_aggregator, close=AsyncMock())
+    session = SimpleNamespace(genesis=GENESIS, create_proposer_pool=lambda: pool)
     return asyncio.run(upload_initial_model(session, GENESIS.config, bytes(32), memoryview(b"model")))
 
 
