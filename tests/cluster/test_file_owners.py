@@ -11,11 +11,11 @@ SERVICE_USER = (54321, 54322)
 MEMBER = "member-00"
 
 
-def set_owner(*directories):
+def set_owner(*directories, owner=SERVICE_USER):
     try:
         for directory in directories:
             for path in (directory, *directory.rglob("*")):
-                os.chown(path, *SERVICE_USER)
+                os.chown(path, *owner)
     except OSError as error:
         pytest.skip(f"only root can give a file to another user: {error}")
 
@@ -67,6 +67,19 @@ def test_doctor_reports_files_of_another_user_than_their_directory(create_cluste
     errors = [item for item in findings if (item["check"], item["level"]) == ("permissions", "error")]
     assert [path for path in paths if any(str(path) in item["message"] for item in errors)] == paths
     assert all("chown -R 54321" in item["fix"] for item in errors)
+
+
+def test_doctor_keeps_the_users_of_several_roles_in_a_directory_of_root(create_cluster, tmp_path):
+    cluster, parent = create_cluster(start=False), tmp_path / "roles"
+    for user_id, role in enumerate(("validator", "storage-0"), 54321):
+        (parent / role).mkdir(parents=True)
+        (parent / role / "file").touch(0o600)
+        set_owner(parent / role, owner=(user_id, user_id))
+    os.chown(parent / "validator" / "file", 0, 0)
+    options = ("--data-directory", parent, "--timeout", 1)
+    findings = cluster.run_cli("doctor", *options, home=MEMBER, expected_status=1)["findings"]
+    fixes = [item["fix"] for item in findings if (item["check"], item["level"]) == ("permissions", "error")]
+    assert fixes == [f"As root, run chown -R 54321 {parent / 'validator'}"]
 
 
 @pytest.mark.parametrize("key_name", ["validator", "storage-0", "aggregator"])

@@ -73,7 +73,10 @@ def _is_usable_by_others(path: Path, mode: int) -> bool:
 
 
 def _check_file_owners(directory: Path) -> Iterator[Finding]:
-    """Root can use any file, so in a directory of root's, the user is whoever else owns files there."""
+    """Root can use any file, so in a directory of root's, the user is whoever else owns files there.
+
+    If those are several users, each subdirectory has its own.
+    """
     statuses = {}
     for parent, directory_names, file_names in os.walk(directory):
         directory_names[:] = [name for name in directory_names if name != "lost+found"]
@@ -82,7 +85,13 @@ def _check_file_owners(directory: Path) -> Iterator[Finding]:
                 statuses[path] = path.stat()
     user_id = directory.stat().st_uid
     if user_id == 0:
-        user_id = max((status.st_uid for status in statuses.values()), default=0)
+        user_ids = {status.st_uid for status in statuses.values()} - {0}
+        if len(user_ids) > 1:
+            for path, status in sorted(statuses.items()):
+                if path.parent == directory and stat.S_ISDIR(status.st_mode):
+                    yield from _check_file_owners(path)
+            return
+        user_id = max(user_ids, default=0)
     paths = [
         str(path)
         for path, status in sorted(statuses.items())
