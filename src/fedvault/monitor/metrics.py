@@ -128,7 +128,7 @@ def format_metrics(observation: Observation, round_timings: Mapping[str, Mapping
     """Return the text exposition format. `round_timings` is that of RoundTimer."""
     metrics = _Metrics()
     _add_condition_metrics(metrics, observation)
-    if not observation.refusal:
+    if not observation.access_error:
         metrics.add(
             "ledger_quorum", "1 if a quorum of validators confirmed the head.", observation.has_quorum
         )

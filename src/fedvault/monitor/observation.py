@@ -126,9 +126,14 @@ class Observation:
     changes: list[NotableChange] | None = None
     errors: dict[str, str] = field(default_factory=dict)
 
+    @property
+    def access_error(self) -> str | None:
+        """Why the probes show nothing about the servers, or None if they do."""
+        return "the validators refuse this home" if self.refusal else self.errors.get("access")
+
     def require_access(self) -> None:
-        if self.refusal:
-            raise UnknownValueError("the validators refuse this home")
+        if self.access_error:
+            raise UnknownValueError(self.access_error)
 
     def require_quorum(self) -> None:
         self.require_access()

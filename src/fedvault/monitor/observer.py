@@ -12,7 +12,7 @@ from typing import TypeVar
 
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError
-from fedvault.formats.config import Config
+from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import MAX_WAIT_MS, ProbeOwnServers
 from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, RefusalCause
@@ -27,6 +27,7 @@ from fedvault.monitor.observation import (
     TaskObservation,
     compute_validator_median,
 )
+from fedvault.network.pool import ANY_SERVER_KEY, UnexpectedServerKeyError
 from fedvault.remote.ledger_client import Head, LostBlocksError
 from fedvault.remote.status_probes import (
     PROBE_TIMEOUT_SECONDS,
@@ -48,14 +49,32 @@ PROBING_VALIDATOR_COUNT = 5
 CONFIRMATION_FILE_NAME = "cache/confirmed"
 
 
-def _find_refusal(config: Config, probes: Sequence[Probe]) -> RefusalCause | None:
-    """Return None unless a quorum of current validators refuses the home's keys. A cause needs f + 1."""
-    errors = [probe.error for probe in probes if probe.server.role == "validator" and probe.is_refused]
-    errors = [error for error in errors if UNCONFIRMED_REFUSAL not in str(error)]
-    if len(errors) < len(config.validators) - (fault_limit := compute_fault_limit(len(config.validators))):
-        return None
-    causes = (cause for cause in RefusalCause if sum(cause in str(error) for error in errors) > fault_limit)
-    return next(causes, RefusalCause.UNKNOWN_KEY)
+def _list_refusals(probes: Sequence[Probe]) -> list[str]:
+    """Return the messages of the validators that are up to date and refuse the home's keys."""
+    errors = [str(probe.error) for probe in probes if probe.server.role == "validator" and probe.is_refused]
+    return [error for error in errors if UNCONFIRMED_REFUSAL not in error]
+
+
+def _add_refusal(observation: Observation, unverified_probes: Sequence[Probe]) -> Observation:
+    """Set `refusal` if a quorum refuses the home's keys, and `errors["access"]` if only more than f do.
+
+    A refused home cannot learn later validator keys, so `unverified_probes` have accepted any server key.
+    They only complete a quorum, of which more than f must be authenticated. A cause needs f + 1.
+    """
+    validator_count = len(observation.head.config.validators)
+    fault_limit, verified = compute_fault_limit(validator_count), _list_refusals(observation.probes)
+    errors = verified + _list_refusals(unverified_probes)
+    if len(errors) <= fault_limit:
+        return observation
+    causes = (cause for cause in RefusalCause if sum(cause in error for error in errors) > fault_limit)
+    cause = next(causes, RefusalCause.UNKNOWN_KEY)
+    if len(errors) >= validator_count - fault_limit and len(verified) > fault_limit:
+        return replace(observation, refusal=cause)
+    message = (
+        f"{len(errors)} of the {validator_count} validators that this home knows refuse its key ({cause}), "
+        "so its addresses and keys of the servers may be outdated"
+    )
+    return replace(observation, errors=observation.errors | {"access": message})
 
 
 def _compute_remaining_seconds(head: Head, probes: Sequence[Probe]) -> float | None:
@@ -113,6 +132,14 @@ class Observer:
 
     async def _probe(self, servers: Sequence[ServerEntry]) -> list[Probe]:
         return await probe_servers(self.session.query_pool, servers, self._step_timeout, checks_disk=True)
+
+    async def _probe_rekeyed_validators(self, probes: Sequence[Probe]) -> list[Probe]:
+        servers = [
+            replace(probe.server, endpoint=Endpoint(probe.server.endpoint.address, ANY_SERVER_KEY))
+            for probe in probes
+            if probe.server.role == "validator" and isinstance(probe.error, UnexpectedServerKeyError)
+        ]
+        return await probe_servers(self.session.query_pool, servers, self._count_timeout)
 
     async def _probe_lost_nodes(self, config: Config) -> list[Probe]:
         member = config.members_by_name.get(self.session.home.name)
@@ -215,9 +242,8 @@ class Observer:
         observation = Observation(time.time(), self.session.home.name, head, has_quorum, confirmed_time, [])
         if not has_quorum:
             probes = await self._probe(list_servers(head.config))
-            return replace(
-                observation, probes=probes, refusal=_find_refusal(head.config, probes), errors=errors
-            )
+            observation = replace(observation, probes=probes, errors=errors)
+            return _add_refusal(observation, await self._probe_rekeyed_validators(probes))
         (
             (probes, blobs),
             tasks,

@@ -51,6 +51,8 @@ def detect_refusal(observation: Observation) -> Iterator[Finding]:
     if observation.refusal:
         message, fix = _REFUSALS[observation.refusal]
         yield Condition.ACCESS_REFUSED.create_finding(None, message.format(observation.viewer), fix)
+    else:
+        observation.require_access()
 
 
 def detect_quorum_loss(observation: Observation) -> Iterator[Finding]:

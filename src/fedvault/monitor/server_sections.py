@@ -43,7 +43,7 @@ def _sum_gauge(probes: Sequence[Probe], key: str) -> str:
 
 
 def render_servers(observation: Observation) -> Element:
-    if observation.refusal:
+    if observation.access_error:
         return create_section("servers", "Servers", create_note("Unknown: they refuse this home."))
     config, rows = observation.head.config, []
     for region in sorted({member.region for member in config.members if member.state != "removed"}):

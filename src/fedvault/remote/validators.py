@@ -5,7 +5,7 @@ import math
 import time
 import zlib
 from collections import defaultdict
-from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Coroutine, Mapping, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Mapping, Sequence
 from itertools import islice
 from typing import Any, TypeVar
 
@@ -15,7 +15,7 @@ from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
 from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, is_key_refusal
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool, UnexpectedServerKeyError
 from fedvault.remote.transfers import Transfers
-from fedvault.runtime.tasks import cancel_tasks, start_background_task
+from fedvault.runtime.tasks import cancel_tasks, set_timeout_cause, start_background_task
 from fedvault.transfers.scheduler import Job, Source
 
 T = TypeVar("T")
@@ -45,12 +45,28 @@ class _Refusals:
     refusal of a key names no height, so it needs a quorum of validators that are up to date, like a barrier.
     """
 
-    def __init__(self, owners: Mapping[Endpoint, str], get_members: Callable[[], Collection[str]]) -> None:
+    def __init__(
+        self, owners: Mapping[Endpoint, str], get_members: Callable[[], Mapping[str, Endpoint]]
+    ) -> None:
         self._owners, self._get_members, self._first_members = owners, get_members, get_members()
         self._codes: dict[str, tuple[str, bool]] = {}
         self._messages: dict[str, str] = {}
+        self._key_errors: dict[str, str] = {}
+
+    def _record_key_error(self, endpoint: Endpoint, error: FedvaultError) -> None:
+        """A refused client cannot learn later validator keys, so its timeout shows no lack of a quorum."""
+        name, members = self._owners[endpoint], self._get_members()
+        self._key_errors.pop(name, None)
+        if isinstance(error, UnexpectedServerKeyError) and members.get(name) == endpoint:
+            self._key_errors[name] = "has an unknown key"
+        elif is_key_refusal(error) and UNCONFIRMED_REFUSAL not in str(error):
+            self._key_errors[name] = "refuses this key"
+        if len(self._key_errors.keys() & members.keys()) > compute_fault_limit(len(members)):
+            errors = ", ".join(f"{name} {text}" for name, text in sorted(self._key_errors.items()))
+            set_timeout_cause(f"this home may have no access, see `fedvault doctor`: {errors}", "timeout")
 
     def add(self, endpoint: Endpoint, error: FedvaultError) -> None:
+        self._record_key_error(endpoint, error)
         if isinstance(error, REFUSAL_TYPES) and UNCONFIRMED_REFUSAL not in str(error):
             refuses_key = is_key_refusal(error)
             code = self._codes[self._owners[endpoint]] = error.code, refuses_key

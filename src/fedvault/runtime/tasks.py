@@ -34,10 +34,13 @@ def set_stage(description: str, code: str = "timeout") -> None:
             stage.listener(description)
 
 
-def set_timeout_cause(cause: str) -> None:
-    """Name a failure that is being retried, for the error of the enclosing `run_with_timeout`."""
+def set_timeout_cause(cause: str, code: str | None = None) -> None:
+    """Name a failure that is being retried, for the error of the enclosing `run_with_timeout`.
+
+    `code` replaces the error code of the current stage.
+    """
     if stage := _stage.get():
-        stage.cause = f"; {cause}"
+        stage.cause, stage.code = f"; {cause}", code or stage.code
 
 
 def _check_not_system_timeout(error: TimeoutError) -> None:
