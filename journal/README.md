@@ -564,6 +564,12 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1009](1009-slow-weights-in-a-flower-client.md) | A Flower client kept an earlier round's slow weights | Holds |
 | [1020](1020-contradictions-between-the-documents.md) | 28 contradictions between the documents | Holds |
 | [1021](1021-memory-limits-of-release-0-2.md) | The memory limits of release 0.2 | Holds |
+| [1030](1030-newcomers-without-a-vote-log.md) | A newcomer without a vote log halted the ledger | Holds |
+| [1031](1031-returning-validator-discards-its-log.md) | A returning validator discarded the log that it had reported | Holds |
+| [1032](1032-no-quorum-for-a-refused-home.md) | A refused home reported that a healthy ledger had no quorum | Holds |
+| [1033](1033-task-from-a-home-with-a-monitor-key.md) | An admin's home with a monitor key could not create a task | Holds |
+| [1034](1034-backup-commands.md) | The backup omitted external keys, and restored the cache | Holds |
+| [1035](1035-one-owner-for-several-roles.md) | `doctor` advised one owner for the directories of several roles | Holds |
 | [1050](1050-reads-continue-after-a-failure.md) | Connection resets or a slow link got a readable update excluded | Holds |
 | [1051](1051-slices-after-the-end-of-a-round.md) | A cancelled read could leak an aggregator's memory budget | Holds |
 | [1052](1052-one-error-for-a-full-spill-disk.md) | A full spill disk logged unawaited task errors | Holds |
