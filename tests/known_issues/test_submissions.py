@@ -1,6 +1,5 @@
 """Known issues of submissions that are interrupted, or that skip the client's checks."""
 
-import shutil
 from contextlib import suppress
 from unittest import mock
 
@@ -8,7 +7,7 @@ import pytest
 
 from fedvault import Client, RefusedError, UnavailableError
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT
+from tests.cluster.harness import TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.interrupted_submissions import CrashError, submit_until_reserved
@@ -71,7 +70,7 @@ def test_near_copies_from_two_copies_of_a_home_are_not_saved_in_two_tasks(cluste
     cluster.run_round().save(tmp_path / "model")
     create_task(cluster, "second", model=tmp_path / "model")
     update, client = cluster.create_update(MEMBER, 2), cluster.get_client(MEMBER, "default")
-    shutil.copytree(cluster.get_home(MEMBER), tmp_path / "home")
+    copy_home(cluster.get_home(MEMBER), tmp_path / "home")
     with (
         mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError) as submit_record,
         pytest.raises(CrashError),
