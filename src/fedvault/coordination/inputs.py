@@ -30,7 +30,7 @@ MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.1, 2.0
 UNREADABLE_SECONDS = 15.0
 # If more than a third of the inputs fail, the store is probably restarting, and the round waits for it.
 OUTAGE_SECONDS = 300.0
-# Once at most a third fail again, the remaining holders get this long to return, within OUTAGE_SECONDS.
+# Once at most a third fail again, the others get this long after each one's return, within OUTAGE_SECONDS.
 RECOVERY_SECONDS = 75.0
 # The timeout after the decision. An exclusion then ends the round, and every member must train again.
 DECIDED_INPUT_SECONDS = 300.0
@@ -189,7 +189,9 @@ class InputTable:
         partition.measurements[member] = measurement
         if member in self._certified:
             partition.measured.append(member)
-        self._failing.pop((member, job.slices), None)
+        if self._failing.pop((member, job.slices), None) and math.isfinite(self._outage_end_time):
+            # Holders are still returning, so the next poll restarts RECOVERY_SECONDS.
+            self._outage_end_time = math.inf
         for uses_peers in (False, True):
             self._running.pop((member, job.slices, uses_peers), None)
         self._update_queues(member, [job.slices])

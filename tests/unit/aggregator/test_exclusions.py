@@ -55,6 +55,17 @@ def test_no_input_is_excluded_while_the_reads_succeed_one_by_one_after_an_outage
     assert current.run(OUTAGE_SECONDS).excluded == ()
 
 
+@pytest.mark.parametrize(("member_count", "interval_seconds"), [(12, 24), (40, 6.8)])
+def test_no_input_is_excluded_while_a_store_restarts_for_almost_the_long_timeout(
+    member_count, interval_seconds
+):
+    current = create_round_with_two_liars(member_count)
+    end_times = {member: 25 + interval_seconds * index for index, member in enumerate(current.updates)}
+    current.is_unreadable = lambda machine, member: current.now < end_times[member]
+    current.close()
+    assert current.run(OUTAGE_SECONDS, step_seconds=1).excluded == ()
+
+
 @pytest.mark.parametrize(
     ("outage_seconds", "expected_seconds"),
     [(5, 5 + RECOVERY_SECONDS), (200, 200 + RECOVERY_SECONDS), (290, OUTAGE_SECONDS)],
