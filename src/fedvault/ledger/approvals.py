@@ -62,7 +62,10 @@ def _reinstate_trainers(config: Config) -> Config:
         else item
         for item in config.members
     )
-    return config if members == config.members else replace(config, members=members)
+    if members == config.members:
+        return config
+    config = replace(config, members=members)
+    return replace(config, aggregators=config.aggregator_candidates) if config.members_aggregate else config
 
 
 def _map_tasks_with_suspended_trainers(
@@ -126,7 +129,8 @@ def count_approvals(config: Config, changes: Sequence[Change], approvers: Sequen
         change.task: remaining
         for change in changes
         if isinstance(change, ApproveAuditors)
-        and (remaining := config.all_trainers.keys() & change.participants) != config.voters.keys()
+        and (remaining := _reinstate_trainers(config).all_trainers.keys() & change.participants)
+        != config.voters.keys()
     }
     trainers |= _map_widened_tasks(config, changes) | _map_tasks_with_suspended_trainers(config, changes)
     participants = {

@@ -1,12 +1,13 @@
 """What a proposal costs in redundancy, availability and privacy, which it must state and accept."""
 
+import operator
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Code
-from fedvault.formats.config import Config, Member
+from fedvault.formats.config import Config, Member, StorageParameters
 from fedvault.formats.governance import (
     AggregatorTolerance,
     Change,
@@ -133,16 +134,27 @@ def _survives_fewer_losses(risk: Redundancy, bound: Redundancy) -> bool:
     )
 
 
+def _list_tolerances(storage: StorageParameters) -> tuple[int, int]:
+    """Return the losses of members and of regions that a new blob survives if no slot is missing."""
+    count = storage.code.parity_shards
+    return count // min(storage.member_cap, storage.region_cap), count // storage.region_cap
+
+
 def _list_new_code_risks(previous: Config, config: Config, stored_risks: Sequence[Risk]) -> list[Redundancy]:
     """Return the redundancy of new blobs if it is lower than under `previous`.
 
     It is omitted if `stored_risks` have it, or state as large a decrease for the previous code. Fewer parity
-    shards always count, because the slots that the previous code lacks can return.
+    shards always count, and higher caps if slots are missing, because those can return.
     """
     old, new = (compute_redundancy(item, item.storage.code) for item in (previous, config))
     bounds = (old, *(risk for risk in stored_risks if isinstance(risk, Redundancy) and risk.code == old.code))
+    is_weaker = any(map(operator.lt, _list_tolerances(config.storage), _list_tolerances(previous.storage)))
     has_less_parity = new.code.parity_shards < old.code.parity_shards
-    is_lower = has_less_parity or all(_survives_fewer_losses(new, bound) for bound in bounds)
+    is_lower = (
+        has_less_parity
+        or (is_weaker and old.missing_shards > 0)
+        or all(_survives_fewer_losses(new, bound) for bound in bounds)
+    )
     return [new] if is_lower and new not in stored_risks else []
 
 

@@ -164,3 +164,20 @@ def test_last_approval_checks_the_risks_of_concurrent_proposals_together():
     scenario.commit(proposal, *approvals[:-1])
     scenario.commit_changes(formats.SetWeight("member-00", 7815))
     scenario.assert_refused(approvals[-1], InvalidInputError, "recover the update of member-00")
+
+
+def test_higher_caps_are_a_risk_although_lost_nodes_hide_the_decrease():
+    scenario = Scenario()
+    scenario.commit_changes(formats.SetParameters(code=WIDE_CODE))
+    scenario.run_round()
+    # The tolerance of model 0, whose code has one parity shard, is given up first.
+    scenario.commit_changes(
+        formats.SetParameters(member_cap=2, region_cap=2),
+        MODEL_0_RISK,
+        formats.Redundancy(WIDE_CODE, 0, 1, 1),
+    )
+    for node_id in range(6, 14):
+        scenario.commit(create_state_record(scenario.consortium, scenario.ledger.head, node_id, "lost"))
+    scenario.commit(create_state_record(scenario.consortium, scenario.ledger.head, 5, "lost"))
+    change = formats.SetParameters(member_cap=3, region_cap=3)
+    scenario.assert_refused(scenario.create_proposal(change), InvalidInputError, r"does not accept .* 4\+2")
