@@ -564,6 +564,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1009](1009-slow-weights-in-a-flower-client.md) | A Flower client kept an earlier round's slow weights | Holds |
 | [1020](1020-contradictions-between-the-documents.md) | 28 contradictions between the documents | Holds |
 | [1021](1021-memory-limits-of-release-0-2.md) | The memory limits of release 0.2 | Holds |
+| [1022](1022-suspended-trainers-that-aggregate.md) | Suspended trainers that aggregate could not be reinstated | Holds |
+| [1023](1023-suspended-participants-of-a-finished-task.md) | The validators alone opened a finished task to an auditor | Holds |
+| [1024](1024-higher-caps-while-slots-are-missing.md) | Higher caps needed no RISK line while slots were missing | Holds |
 | [1030](1030-newcomers-without-a-vote-log.md) | A newcomer without a vote log halted the ledger | Holds |
 | [1031](1031-returning-validator-discards-its-log.md) | A returning validator discarded the log that it had reported | Holds |
 | [1032](1032-no-quorum-for-a-refused-home.md) | A refused home reported that a healthy ledger had no quorum | Holds |
