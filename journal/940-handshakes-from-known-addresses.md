@@ -13,3 +13,6 @@
 **Cost.** Up to 512 more sockets.
 
 **What remains.** Before the first handshake from an address since its start, a server cannot tell a member's socket from an outsider's. Closing silent sockets first does not help, since an outsider can send a ClientHello too.
+
+**A correction.** A model that tested this change found that the second set raised the sockets' share of a low descriptor limit from 15/16 to 17/16. Each set now gets half of the
+former share (`test_all_sets_of_sockets_together_leave_descriptors_for_files`).

@@ -109,5 +109,6 @@ def fit_to_descriptor_limit(limits: Limits) -> Limits:
         max_connections=min(limits.max_connections, descriptor_count // 2),
         max_endpoints=min(limits.max_endpoints, descriptor_count // 4),
         max_data_connections=min(limits.max_data_connections, descriptor_count // 16),
-        max_handshakes=min(limits.max_handshakes, descriptor_count // 8),
+        # A server has two sets of handshakes.
+        max_handshakes=min(limits.max_handshakes, descriptor_count // 16),
     )

@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 import pytest
 
 from fedvault.network import sockets
-from fedvault.network.limits import DEFAULT_LIMITS, Limits
+from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.resolver import Resolver
 from tests.unit.network.support import (
@@ -154,6 +154,13 @@ async def main():
         assert await pool.call(endpoint, Echo(b"a"), bytes) == b"a"
 run_event_loop(main())
 """)
+
+
+def test_all_sets_of_sockets_together_leave_descriptors_for_files(monkeypatch):
+    monkeypatch.setattr("resource.getrlimit", lambda _: (1024, 1024))
+    limits = fit_to_descriptor_limit(DEFAULT_LIMITS)
+    server_count = limits.max_connections + 2 * limits.max_handshakes + limits.max_refused_connections
+    assert server_count + limits.max_endpoints + limits.max_data_connections <= 1024 - 32
 
 
 def test_transport_needs_no_writable_executable_memory():
