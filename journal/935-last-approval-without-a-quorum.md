@@ -8,7 +8,7 @@
 
 **Fix.** An execution is final, so a head with the approval suffices to report it.
 
-**Test.** `test_newcomer_completes_the_quorum_while_a_founder_is_down`, without the early start.
+**Test.** `test_last_approval_reports_an_admission_after_which_too_few_validators_run`.
 
 **Cost.** One more request for each approval that is not the last.
 

@@ -2,13 +2,15 @@
 
 import shutil
 from functools import partial
+from unittest import mock
 
+from fedvault.governance import proposals
 from fedvault.home.directory import Home
 from fedvault.home.identity import read_public_file
 from fedvault.home.unused_validator_key import mark_validator_key_used
 from fedvault.local_cluster.creation import list_processes
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import run_cli
+from tests.cluster.harness import TIMEOUT, run_cli
 
 
 def create_validator_member(cluster, name, port):
@@ -45,6 +47,18 @@ def test_admission_whose_quorum_needs_a_new_or_returning_validator_is_refused(cr
     cluster.kill("member-02-validator")
     message = read_refusal(cluster, "--add-role", "member-03", "validator")
     assert "member-02 are down" in message and "member-03 are new" in message
+
+
+def test_last_approval_reports_an_admission_after_which_too_few_validators_run(create_cluster):
+    """A founder fails just after the check of the quorum, and the newcomer has not started."""
+    cluster = create_cluster(4, storage_nodes=1, storage={"data_shards": 1, "parity_shards": 1})
+    options = "--add", create_validator_member(cluster, "east", cluster.spare_ports[0]), "--reason", "test"
+    number = cluster.run_cli("governance", "propose", *options, home="member-00")["number"]
+    assert cluster.run_cli("governance", "approve", number, home="member-01")["state"] == "open"
+    cluster.kill("member-03-validator")
+    client = cluster.get_client("member-02")
+    with mock.patch.object(proposals, "check_validator_quorum", mock.AsyncMock()):
+        assert client.run(proposals.approve_proposal(client.session, number), TIMEOUT).state == "executed"
 
 
 def test_removal_that_would_halt_the_ledger_is_neither_proposed_nor_approved(create_cluster):

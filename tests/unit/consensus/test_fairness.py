@@ -7,6 +7,8 @@ from fedvault.consensus import settings
 from fedvault.consensus.effects import RecordRefused
 from fedvault.consensus.events import RecordSubmitted
 from fedvault.consensus.messages import PendingRecords
+from fedvault.consensus.quotas import PoolQuota, Sender
+from fedvault.errors import UnavailableError
 from fedvault.formats.encoding import encode
 from fedvault.formats.governance import RollBack, SetWeight
 from fedvault.formats.round_records import Revocation, RevocationRecord, UpdateRecord
@@ -191,3 +193,14 @@ def test_other_validators_do_not_multiply_a_members_pending_records(harness):
     counts = [forward_restarts(harness, forwarder, "member-01", limit) for forwarder in range(2, 10)]
     assert counts == [256, *(512 + 16 * index for index in range(7))]
     assert forward_restarts(harness, 1, "member-02", 1) == counts[-1] + 1
+
+
+def test_forwarder_gets_128_kib_once_the_others_have_forwarded_4_mib(harness):
+    own, other = quotas = [PoolQuota(Sender(name, True, True), 0) for name in ("member-02", "member-03")]
+    record = create_restart(harness.ledger, "member-01", bytes(32))
+    other.add_record(record, 4 * 2**20 - 1)
+    own.check_forwarder_share(2**20, quotas)
+    other.add_record(record, 1)
+    own.check_forwarder_share(2**17 - 1, quotas)
+    with pytest.raises(UnavailableError, match="has forwarded its share"):
+        own.check_forwarder_share(2**17, quotas)
