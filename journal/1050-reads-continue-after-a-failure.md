@@ -22,6 +22,6 @@ connection.
 
 **Cost.** A retry sends more and smaller requests.
 
-**Open.** The case with resets passes, but that at 1 Mbit/s excluded the update in 2 of 2 runs with this fix. Three aggregators that hedge to six
+**Open.** The case with resets passed, and so did one at 2 Mbit/s, in one run each. But that at 1 Mbit/s excluded the update in 2 of 2 runs with this fix. Three aggregators that hedge to six
 holders have under 7 kB/s for each, TCP handshakes fail, and no attempt finishes a stripe. Such holders are indistinguishable from those that
 stall on purpose, which the 5 kB/s bound. Retries without hedges might help, and were not tried. `tests/known_issues/test_slow_links.py` has the limit.

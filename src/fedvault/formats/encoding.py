@@ -103,6 +103,7 @@ class Tag(Enum):
     KEY_CONFIRMATION = b"fedvault/3/key-confirmation\0"
     OWN_NODE_STATE = b"fedvault/3/own-node-state\0"
     NODE_CHANGE_TIME = b"fedvault/3/node-change-time\0"
+    EARLY_REINSTATEMENT = b"fedvault/3/early-reinstatement\0"
     EMPTY_START = b"fedvault/3/empty-start\0"
 
 

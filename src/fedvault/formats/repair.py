@@ -78,12 +78,14 @@ class OwnNodeStateRecord(Struct, frozen=True, tag="own_node_state"):
 
     `signature` is the node's OWN_NODE_STATE signature of `change`. `votes` only date it: they are a validator
     quorum's NODE_CHANGE_TIME signatures of (change, the signer's Unix time in `times_ms`).
+    If it `is_early`, their tag is EARLY_REINSTATEMENT, and they also end the node's wait.
     """
 
     change: NodeStateChange
     signature: Signature
     votes: ValidatorSignatures
     times_ms: VoteTimes
+    is_early: bool = False
 
     @property
     def time_ms(self) -> int:

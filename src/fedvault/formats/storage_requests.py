@@ -200,11 +200,13 @@ class LossVote(TimedVote, frozen=True):
 class DateNodeChange(Struct, frozen=True, tag="date_node_change"):
     """A storage node's request that a validator dates a change of its own state. Reply: TimedVote.
 
-    The validator first waits until it has `min_height`.
+    The validator first waits until it has `min_height`. If the reinstatement `is_early`, it votes only if no
+    new blob fits on the active nodes that answer its probes.
     """
 
     change: NodeStateChange
     min_height: Unsigned
+    is_early: bool = False
 
 
 class ScanBlobs(Struct, frozen=True, tag="scan_blobs"):

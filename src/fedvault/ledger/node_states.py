@@ -4,6 +4,8 @@ The owner's admin key sets any state, which then stays. The validators and the n
 automatically, and the node then reinstates itself after a wait.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
@@ -148,6 +150,25 @@ def compute_reinstatement_time(config: Config, node: StorageNode) -> float | Non
     return node.loss_history.changed_ms / 1000 + wait_seconds
 
 
+def allows_early_reinstatement(node: StorageNode) -> bool:
+    return (
+        node.is_temporarily_lost
+        and node.loss_history is not None
+        and node.loss_history.declared_by == "validators"
+    )
+
+
+def has_room_without(config: Config, node_ids: Iterable[int]) -> bool:
+    """Return whether a new blob fits on the active nodes other than `node_ids`."""
+    for node_id in node_ids:
+        config = _replace_node_state(config, node_id, "lost")
+    return not count_missing_slots(config, config.storage)
+
+
+def get_vote_tag(is_early: bool) -> Tag:
+    return Tag.EARLY_REINSTATEMENT if is_early else Tag.NODE_CHANGE_TIME
+
+
 def create_loss_claim(config: Config, epoch: int, node_id: int) -> LossClaim:
     """Return what validators sign to declare the node lost; raise RefusedError if they must not."""
     check_declaration(config, node_id, "validators")
@@ -176,11 +197,15 @@ def apply_node_loss(transition: Transition, record: NodeLossRecord) -> None:
     transition.put_config(_replace_node_state(config, claim.node_id, "lost", history))
 
 
-def change_own_state(config: Config, node_id: int, state: NodeState, time_ms: int) -> Config:
+def change_own_state(
+    config: Config, node_id: int, state: NodeState, time_ms: int, is_early: bool = False
+) -> Config:
     """Return `config` after the node's own change at `time_ms`; raise FedvaultError if that is refused."""
     node = config.nodes[node_id]
     if state == "draining":
         raise InvalidInputError(f"only the admin key may drain {node.name}")
+    if is_early and not (state == "active" and allows_early_reinstatement(node)):
+        raise RefusedError(f"{node.name} has no declaration by the validators whose wait they could end")
     if state == "lost":
         if node.state != "active":
             raise RefusedError(f"{node.name} is already {node.state}", "replay")
@@ -188,7 +213,7 @@ def change_own_state(config: Config, node_id: int, state: NodeState, time_ms: in
         return _replace_node_state(config, node_id, state, _compute_history(config, node, "node", time_ms))
     if node.loss_history is None or (due_time := compute_reinstatement_time(config, node)) is None:
         raise RefusedError(f"{node.name} is {node.state}, and no automatic declaration made it so")
-    if (remaining_seconds := due_time - time_ms / 1000) > 0:
+    if (remaining_seconds := due_time - time_ms / 1000) > 0 and not is_early:
         raise RefusedError(f"{node.name} may reinstate itself in {remaining_seconds:.1f} s")
     changed = _replace_node_state(config, node_id, state, replace(node.loss_history, changed_ms=time_ms))
     _check_state_change(config, changed, node_id)
@@ -202,8 +227,9 @@ def apply_own_node_state(transition: Transition, record: OwnNodeStateRecord) -> 
     transition.check_signature([node.endpoint.public_key], Tag.OWN_NODE_STATE, change, record.signature)
     transition.claim_unique(0, f"own_node_state/{change.node_id}/{change.sequence}/{change.state}")
     check_sequence(change, node.reinstatement_count)
-    changed = change_own_state(config, change.node_id, change.state, record.time_ms)
-    _check_votes(transition, Tag.NODE_CHANGE_TIME, [(change, item) for item in record.times_ms], record.votes)
+    changed = change_own_state(config, change.node_id, change.state, record.time_ms, record.is_early)
+    values: list[object] = [(change, item) for item in record.times_ms]
+    _check_votes(transition, get_vote_tag(record.is_early), values, record.votes)
     NODE_CHANGES.charge(transition, node.name)
     transition.put_config(changed)
 

@@ -71,6 +71,20 @@ async def probe_node(
     await send_challenge(pool, consortium_id, node, request)
 
 
+async def find_unready_nodes(pool: ConnectionPool, consortium_id: bytes, config: Config) -> list[int]:
+    """Return the active nodes that fail a probe."""
+    node_ids = []
+
+    async def probe_active_node(node: StorageNode) -> None:
+        try:
+            await probe_node(pool, consortium_id, node)
+        except FedvaultError:
+            node_ids.append(node.node_id)
+
+    await gather_all(probe_active_node(node) for node in config.nodes.values() if node.state == "active")
+    return node_ids
+
+
 async def find_confirming_holders(
     pool: ConnectionPool, consortium_id: bytes, config: Config, entry: BlobEntry, excluded_node_id: int
 ) -> list[int]:

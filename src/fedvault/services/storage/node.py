@@ -90,6 +90,8 @@ class NodeContext:
         self.counters: Counter[str] = Counter()
         # A lower bound of the validators' Unix time minus the event loop's time.
         self._min_clock_offset = -math.inf
+        # Whether the validators have declared this node lost, and its probes find no room for a blob.
+        self.is_needed_for_blobs = False
 
     @property
     def node_id(self) -> int:
@@ -103,6 +105,10 @@ class NodeContext:
 
     @property
     def is_reinstatement_due(self) -> bool:
+        return self.is_needed_for_blobs or self.has_wait_ended
+
+    @property
+    def has_wait_ended(self) -> bool:
         config = self.replica.config
         due_time = compute_reinstatement_time(config, config.nodes[self.node_id])
         return due_time is not None and self.estimate_ledger_time() >= due_time

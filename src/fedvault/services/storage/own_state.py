@@ -5,6 +5,7 @@ Both decisions use one predicate, so a shard that did not delay a reinstatement 
 
 import asyncio
 import logging
+import math
 from collections.abc import AsyncIterator
 from contextlib import suppress
 
@@ -13,10 +14,16 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.records import Record
 from fedvault.formats.repair import NodeState, NodeStateChange, OwnNodeStateRecord
 from fedvault.formats.storage_requests import DateNodeChange, TimedVote
-from fedvault.ledger.node_states import change_own_state, check_declaration
+from fedvault.ledger.node_states import (
+    allows_early_reinstatement,
+    change_own_state,
+    check_declaration,
+    get_vote_tag,
+    has_room_without,
+)
 from fedvault.ledger.repair import is_shard_movable
 from fedvault.remote.missing_shards import MissingShards
-from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval
+from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval, find_unready_nodes
 from fedvault.remote.timed_votes import collect_timed_votes
 from fedvault.runtime.tasks import run_with_timeout
 from fedvault.services.access_log import check_log
@@ -42,6 +49,7 @@ class OwnStateController:
         self._node, self._database, self._restorer = node, node.database, restorer
         self._damage_start_time: float | None = None
         self._challenged_blob_count = 0
+        self._next_probe_time = -math.inf
 
     def is_move_expected(self) -> bool:
         """Return whether this node's shards are moving, or it cannot write and may declare itself lost."""
@@ -97,9 +105,14 @@ class OwnStateController:
                     return True
         return False
 
+    def _is_early(self, state: NodeState) -> bool:
+        return state == "active" and self._node.is_needed_for_blobs and not self._node.has_wait_ended
+
     async def submit_change(self, change: NodeStateChange) -> None:
         node = self._node
-        request = DateNodeChange(change, node.replica.header.height)
+        is_early = self._is_early(change.state)
+        request = DateNodeChange(change, node.replica.header.height, is_early)
+        wait_ms = int(1000 * PROBE_TIMEOUT_SECONDS) if is_early else 0
 
         def is_equivalent(record: Record, committed: Record) -> bool:
             return isinstance(committed, OwnNodeStateRecord) and committed.change == change
@@ -107,21 +120,36 @@ class OwnStateController:
         votes = await collect_timed_votes(
             node.consortium_id,
             node.replica.config,
-            Tag.NODE_CHANGE_TIME,
+            get_vote_tag(is_early),
             change,
-            lambda endpoint: node.ledger.validators.call(endpoint, request, TimedVote),
+            lambda endpoint: node.ledger.validators.call(endpoint, request, TimedVote, wait_ms),
         )
         signature = node.key.sign(Tag.OWN_NODE_STATE, node.consortium_id, change)
-        proof = await node.ledger.submit_record(OwnNodeStateRecord(change, signature, *votes), is_equivalent)
+        proof = await node.ledger.submit_record(
+            OwnNodeStateRecord(change, signature, *votes, is_early), is_equivalent
+        )
         await node.follower.wait_for_height(proof.header.height, None)
 
     async def _set_state(self, state: NodeState, sequence: int, reason: str) -> None:
         node = self._node
         # A refusal that the replica foresees costs the validators no votes.
-        change_own_state(node.replica.config, node.node_id, state, int(node.estimate_ledger_time() * 1000))
+        time_ms, is_early = int(node.estimate_ledger_time() * 1000), self._is_early(state)
+        change_own_state(node.replica.config, node.node_id, state, time_ms, is_early)
         logger.warning("declaring this node %s: %s", state, reason)
         change = NodeStateChange(node.node_id, state, sequence)
-        await run_with_timeout(self.submit_change(change), PROBE_TIMEOUT_SECONDS)
+        # An early vote follows the validator's own probes.
+        await run_with_timeout(self.submit_change(change), (3 if is_early else 1) * PROBE_TIMEOUT_SECONDS)
+
+    async def _probe_store(self) -> None:
+        """A node that is down stays active if its declaration would leave no room, so this needs probes."""
+        node, config, now = self._node, self._node.replica.config, asyncio.get_running_loop().time()
+        if node.has_wait_ended or not allows_early_reinstatement(config.nodes[node.node_id]):
+            node.is_needed_for_blobs = False
+        elif now >= self._next_probe_time:
+            self._next_probe_time = now + compute_probe_interval(config)
+            async with node.open_temporary_pool() as pool:
+                unready_node_ids = await find_unready_nodes(pool, node.consortium_id, config)
+            node.is_needed_for_blobs = not has_room_without(config, unready_node_ids)
 
     async def _declare_if_overdue(self, sequence: int) -> None:
         loop = asyncio.get_running_loop()
@@ -147,6 +175,7 @@ class OwnStateController:
     async def update_state(self) -> None:
         """Commit the change that is due, if any, and pause."""
         node, self._challenged_blob_count = self._node, 0
+        await self._probe_store()
         own, interval = node.replica.config.nodes[node.node_id], compute_probe_interval(node.replica.config)
         try:
             if own.state == "active" and self._database.list_damaged(1):

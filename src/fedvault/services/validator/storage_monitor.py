@@ -8,6 +8,7 @@ validators to which a storage node reported collect the quorum.
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -17,10 +18,11 @@ from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.config import Endpoint, Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.records import Record
-from fedvault.formats.repair import LossClaim, NodeStateChange, TimedNodeLossRecord
+from fedvault.formats.repair import LossClaim, TimedNodeLossRecord
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import (
     BlobName,
+    DateNodeChange,
     HealthPage,
     LossVote,
     ReportNode,
@@ -30,13 +32,22 @@ from fedvault.formats.storage_requests import (
 )
 from fedvault.ledger import health
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.node_states import check_sequence, create_loss_claim
+from fedvault.ledger.node_states import (
+    allows_early_reinstatement,
+    check_sequence,
+    create_loss_claim,
+    get_vote_tag,
+    has_room_without,
+)
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval
+from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval, find_unready_nodes
 from fedvault.remote.timed_votes import collect_timed_votes
 from fedvault.runtime.tasks import cancel_tasks, start_background_task
 from fedvault.services.validator.node_check import NodeCheck
 from fedvault.services.validator.queries import LedgerQueries
+
+# The probes of all active nodes serve the requests for early reinstatements during this time.
+STORE_PROBE_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -66,6 +77,11 @@ class StorageMonitor:
         self._pool = ConnectionPool(key)
         self._watches: dict[int, _Watch] = {}
         self._tasks: set[asyncio.Task[None]] = set()
+        self._store_probe_lock, self._store_probe_time, self._unready_node_ids = (
+            asyncio.Lock(),
+            -math.inf,
+            list[int](),
+        )
 
     async def close(self) -> None:
         await cancel_tasks(list(self._tasks))
@@ -78,19 +94,31 @@ class StorageMonitor:
         await self._queries.wait_for_height(request.min_height)
         if isinstance(request, ScanBlobs):
             return health.scan_blobs(ledger.store, ledger.head.config, request)
-        return self._date_change(sender, request.change)
+        return await self._date_change(sender, request)
 
     def _sign_with_time(self, tag: Tag, value: object) -> tuple[int, bytes]:
         time_ms = int(time.time() * 1000)
         return time_ms, self._key.sign(tag, self._consortium_id, (value, time_ms))
 
-    def _date_change(self, sender: bytes, change: NodeStateChange) -> TimedVote:
+    async def _has_room_for_blob(self) -> bool:
+        async with self._store_probe_lock:
+            if asyncio.get_running_loop().time() >= self._store_probe_time + STORE_PROBE_SECONDS:
+                self._unready_node_ids = await find_unready_nodes(
+                    self._pool, self._consortium_id, self._ledger.head.config
+                )
+                self._store_probe_time = asyncio.get_running_loop().time()
+        return has_room_without(self._ledger.head.config, self._unready_node_ids)
+
+    async def _date_change(self, sender: bytes, request: DateNodeChange) -> TimedVote:
         """Votes for a later sequence would let the node backdate its next declaration."""
+        change = request.change
         node = self._ledger.head.config.nodes.get(change.node_id)
         if node is None or node.endpoint.public_key != sender:
             raise RefusedError(f"only node {change.node_id} may request votes for a change of its state")
         check_sequence(change, node.reinstatement_count)
-        return TimedVote(*self._sign_with_time(Tag.NODE_CHANGE_TIME, change))
+        if request.is_early and (not allows_early_reinstatement(node) or await self._has_room_for_blob()):
+            raise RefusedError(f"{node.name} is not needed for a new blob, so its wait continues")
+        return TimedVote(*self._sign_with_time(get_vote_tag(request.is_early), change))
 
     def _create_claim(self, node_id: int) -> LossClaim:
         head = self._ledger.head

@@ -1,0 +1,85 @@
+"""The validators end the wait of a node that they have declared lost while no new blob fits without it."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.errors import IntegrityError, RefusedError, UnavailableError
+from fedvault.formats.encoding import Tag
+from fedvault.formats.repair import NodeStateChange
+from fedvault.formats.storage_requests import DateNodeChange
+from fedvault.network.pool import ConnectionPool
+from fedvault.services.validator.storage_monitor import StorageMonitor
+from tests.support.consortium import Consortium, get_key
+from tests.support.repair import create_loss_record, create_own_state_record, sign_timed_votes
+
+NODE_ID = 0
+
+
+class LostNode:
+    """Four members with two nodes each, for blobs of three shards. `declarer` has declared node 0 lost."""
+
+    def __init__(self, declarer="validators"):
+        self.consortium = consortium = Consortium(4)
+        self.ledger = ledger = consortium.create_ledger()
+        if declarer == "node":
+            consortium.commit(ledger, create_own_state_record(consortium, ledger.head, NODE_ID, "lost"))
+        else:
+            consortium.commit(ledger, create_loss_record(consortium, ledger.head, NODE_ID))
+
+    def create_early_record(self, state="active", tag=Tag.EARLY_REINSTATEMENT):
+        record = create_own_state_record(self.consortium, self.ledger.head, NODE_ID, state)
+        times_ms = dict.fromkeys(range(4), 0)
+        votes, _ = sign_timed_votes(self.consortium, self.ledger.head.config, tag, record.change, times_ms)
+        return replace(record, votes=votes, is_early=True)
+
+    def request_vote(self, monkeypatch, down_node_ids):
+        nodes = self.ledger.head.config.nodes
+
+        async def call_node(pool, endpoint, *arguments, **options):
+            if any(nodes[node_id].endpoint == endpoint for node_id in down_node_ids):
+                raise UnavailableError("the node is down")
+            return mock.Mock(state="ready")
+
+        async def run_monitor():
+            monitor = StorageMonitor(self.ledger, mock.AsyncMock(), get_key("member-01", "validator"), None)
+            request = DateNodeChange(NodeStateChange(NODE_ID, "active", 0), 0, is_early=True)
+            try:
+                return await monitor.answer(nodes[NODE_ID].endpoint.public_key, request)
+            finally:
+                await monitor.close()
+
+        monkeypatch.setattr(ConnectionPool, "call", call_node)
+        return asyncio.run(run_monitor())
+
+
+def test_only_early_votes_end_the_wait():
+    lost = LostNode()
+    with pytest.raises(IntegrityError):
+        lost.ledger.check_record(lost.create_early_record(tag=Tag.NODE_CHANGE_TIME))
+    with pytest.raises(RefusedError, match="may reinstate itself in"):
+        lost.ledger.check_record(replace(lost.create_early_record(), is_early=False))
+    lost.consortium.commit(lost.ledger, lost.create_early_record())
+    assert lost.ledger.head.config.nodes[NODE_ID].state == "active"
+    with pytest.raises(RefusedError, match="no declaration by the validators"):
+        lost.ledger.check_record(lost.create_early_record("lost"))
+
+
+def test_node_that_has_declared_itself_lost_keeps_its_wait(monkeypatch):
+    lost = LostNode("node")
+    with pytest.raises(RefusedError, match="no declaration by the validators"):
+        lost.ledger.check_record(lost.create_early_record())
+    with pytest.raises(RefusedError, match="its wait continues"):
+        lost.request_vote(monkeypatch, range(8))
+
+
+def test_validator_votes_only_if_its_probes_find_no_room_for_a_blob(monkeypatch):
+    lost = LostNode()
+    with pytest.raises(RefusedError, match="its wait continues"):
+        lost.request_vote(monkeypatch, (1, 2))
+    vote = lost.request_vote(monkeypatch, (1, 2, 3))
+    value = NodeStateChange(NODE_ID, "active", 0), vote.time_ms
+    key = get_key("member-01", "validator").public_key
+    assert vote.signature == lost.consortium.sign(key, Tag.EARLY_REINSTATEMENT, value)
