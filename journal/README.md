@@ -580,4 +580,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1054](1054-client-reads-continue-after-a-failure.md) | A client's read started again after each connection reset | Holds |
 | [1055](1055-kept-update-after-its-round.md) | A kept update stayed in the home after its round | Holds |
 | [1056](1056-erasure-of-uncertified-uploads.md) | An erasure left the shards of an interrupted upload | Holds |
+| [1057](1057-early-reinstatement.md) | No update was saved while returned nodes waited for their reinstatement | Holds |
 | [1071](1071-exclusions-during-a-slow-restart.md) | Exclusions while the store was still restarting | Holds |
