@@ -3,19 +3,15 @@
 import pytest
 
 from fedvault import RefusedError
-from fedvault.coordination import inputs, jobs
+from fedvault.coordination import jobs
+from fedvault.formats.audits import READABLE_EXCLUSION_PREFIX
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.support.ended_decisions import end_round_by_exclusion, restore_shards
 from tests.support.faulty_aggregators import hold_jobs
 from tests.support.faulty_servers import start_faulty
-from tests.support.storage import get_shard_root, list_shard_copies
 
 MEMBER, LOST_MEMBER = "member-00", "member-01"
-
-
-def shorten_decided_timeout():
-    """For a correct aggregator."""
-    inputs.DECIDED_INPUT_SECONDS = 5.0
 
 
 def decide_round(cluster, directory):
@@ -50,17 +46,23 @@ def check_next_round(cluster, directory, update):
 
 
 def test_rounds_continue_after_a_decided_input_is_lost(cluster, tmp_path):
-    update, nodes = decide_round(cluster, tmp_path), cluster.list_names("storage")
-    copies = list_shard_copies(cluster, get_shard_root(cluster, 1, LOST_MEMBER))
-    cluster.kill(*nodes)
-    for copy in copies:
-        copy.unlink()
-    cluster.start(*nodes)
-    start_faulty(cluster, shorten_decided_timeout, cluster.list_names("aggregator"))
+    update = decide_round(cluster, tmp_path)
+    end_round_by_exclusion(cluster, LOST_MEMBER)
     check_next_round(cluster, tmp_path, update)
     excluded = cluster.run_cli("round", "show", 1)["excluded"]
     assert excluded == [{"member": LOST_MEMBER, "reason": "unreadable"}]
     assert cluster.get_client(LOST_MEMBER).get_outcome(1, timeout=TIMEOUT).reason == "unreadable"
+    (report,) = cluster.run_cli("audit", "replay", "--round", 1)["rounds"]
+    assert report["excluded"] == [excluded[0] | {"status": "attested"}]
+    assert report["is_ended_by_exclusion"]
+
+
+def test_audit_does_not_confirm_a_round_that_the_exclusion_of_a_readable_input_ended(cluster, tmp_path):
+    decide_round(cluster, tmp_path)
+    restore_shards(cluster, end_round_by_exclusion(cluster, LOST_MEMBER))
+    run_cli("audit", "watch", "--once", "--home", cluster.auditor_home, expected_status=4)
+    (audit,) = cluster.run_cli("round", "show", 1)["audits"]
+    assert (audit["result"], audit["detail"]) == ("incomplete", READABLE_EXCLUSION_PREFIX + repr(LOST_MEMBER))
 
 
 def test_rounds_continue_after_the_aggregators_of_a_decided_round_are_replaced(create_cluster, tmp_path):

@@ -18,6 +18,7 @@ ADDED_KEY_PATTERNS = {
     "0.2.0": (
         "/(certificate|evidence|record)/(ancestry|warnings)",
         "/(rollback|rounds|task)/(rounds/ancestry|rounds/is_model_unreadable|warnings)",
+        "/(rollback|rounds|task)/rounds/is_ended_by_exclusion",
         r"/tasks/\w+/(metrics|models|updates)/task",
         r"/tasks/\w+/(metrics|summaries)/(has_abandoned_origin|revoked_input_count)",
         r"/tasks/\w+/metrics/(is_disputed|rolled_back_index)",

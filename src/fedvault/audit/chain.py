@@ -19,7 +19,13 @@ from fedvault.formats.governance import ApprovalRecord, EditRecord, ProposalReco
 from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.records import get_record_kind, get_record_round, get_record_subject
 from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.formats.round_records import ModelRecord, RevocationRecord, TimedCloseRecord, UpdateRecord
+from fedvault.formats.round_records import (
+    ExclusionRecord,
+    ModelRecord,
+    RevocationRecord,
+    TimedCloseRecord,
+    UpdateRecord,
+)
 from fedvault.formats.state import BlobEntry, RevocationEntry, RoundState
 from fedvault.formats.statements import Manifest
 from fedvault.ledger import proofs
@@ -31,7 +37,7 @@ from fedvault.ledger.tables import PartialTables, Table, Tables, build_key
 
 @dataclass(frozen=True, slots=True)
 class EndedRound:
-    """A round as the rules derived it. `manifest` is None if governance ended the round.
+    """A round as the rules derived it. `manifest` is None if another record than a model ended it.
 
     `mismatched_members` signed another payload shape than the spec's, or in version 1 another length.
     `references` and `erasures` are by member. An audit reads no update of `withheld_members`.
@@ -46,6 +52,7 @@ class EndedRound:
     erasures: Mapping[str, RevocationEntry] = field(default_factory=dict)
     withheld_members: frozenset[str] = frozenset()
     events: Sequence[EventReport] = ()
+    is_ended_by_exclusion: bool = False
 
     @property
     def has_erased_input(self) -> bool:
@@ -167,7 +174,15 @@ class ChainReplay:
         mismatched = (
             member for member, entry in blobs.items() if entry and entry.blob.header.size not in sizes
         )
-        result = EndedRound(ended, config, manifest, frozenset(mismatched), self._closed_at, self._references)
+        result = EndedRound(
+            ended,
+            config,
+            manifest,
+            frozenset(mismatched),
+            self._closed_at,
+            self._references,
+            is_ended_by_exclusion=isinstance(last, ExclusionRecord),
+        )
         self._closed_at, self._references = None, {}
         return result
 

@@ -88,7 +88,8 @@ class RoundReport(msgspec.Struct, frozen=True):
 
     The model has been recomputed unless `outcome` is "erased_input". `events` committed during the round.
     `ancestry` is None without a model, and in an export of release 0.1. With `is_model_unreadable`, a replay
-    could not read the stored model, and compared the recomputed one with the certified fingerprint.
+    could not read the stored model, and compared the recomputed one with the certified fingerprint. With
+    `is_ended_by_exclusion`, the aggregators cancelled the round by excluding an input after its decision.
     """
 
     round: int
@@ -106,6 +107,7 @@ class RoundReport(msgspec.Struct, frozen=True):
     events: list[EventReport] = msgspec.field(default_factory=list)
     ancestry: Ancestry | None = None
     is_model_unreadable: bool = False
+    is_ended_by_exclusion: bool = False
 
     @property
     def has_unverified_exclusion(self) -> bool:

@@ -184,6 +184,11 @@ def verify_round(
             )
         fingerprint = manifest.model.fingerprint.hex() if manifest.model else None
         is_model_unreadable = result.is_model_unreadable
+    else:
+        excluded = [
+            ExclusionReport(member, "unreadable", "erased" if member in ended.erasures else "attested")
+            for member in state.unreadable_members
+        ]
     input_members = {entry.member for entry in state.get_input_set()}
     return RoundReport(
         round=state.number,
@@ -207,6 +212,7 @@ def verify_round(
         erased=[_describe_erasure(ended, entry) for _, entry in sorted(ended.erasures.items())],
         events=list(ended.events),
         is_model_unreadable=is_model_unreadable,
+        is_ended_by_exclusion=ended.is_ended_by_exclusion,
     )
 
 
@@ -226,6 +232,8 @@ def _describe_erasure(ended: EndedRound, entry: RevocationEntry) -> ErasureRepor
             unverified = ["the inputs' validity" if len(ended.withheld_members) > 1 else "its validity"]
             unverified += ["the clip factors"] if manifest.rule in CLIPPING_RULES else []
             unverified += ["the model"] if manifest.model else []
+    elif manifest is None and entry.member in ended.state.unreadable_members:
+        unverified = ["its exclusion as unreadable"]
     return ErasureReport(entry.member, entry.fingerprint.hex(), entry.ledger_index, entry.reason, unverified)
 
 

@@ -47,12 +47,17 @@ def _format_ancestry(ancestry: Ancestry | None) -> Iterator[str]:
 
 def _format_round(report: RoundReport, task: str) -> Iterator[str]:
     origin = "the genesis file" if task == DEFAULT_TASK else "the proposal that created the task"
+    cause = (
+        "the exclusion of an input after the decision"
+        if report.is_ended_by_exclusion
+        else "a proposal, a node's change or the upgrade"
+    )
     summary = {
         "initial_model": f"the model matches {origin}",
         "model": f"the {report.rule} of {len(report.inputs)} inputs reproduces the certified model",
         "no_model": f"no model, as {len(report.inputs)} usable inputs are too few",
         "erased_input": "the model cannot be recomputed, as an input is erased",
-        "cancelled": "no model, as a proposal, a node's change or the upgrade ended the round",
+        "cancelled": f"no model, as {cause} ended the round",
     }
     yield f"Round {report.round}: {summary[report.outcome]}"
     if report.closed_at is not None:

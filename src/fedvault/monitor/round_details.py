@@ -72,7 +72,10 @@ def render_round(
             "unknown" if warnings is None else "none"
         ]
     elif value.state == "ended":
-        facts["Model"] = ["none: too few usable updates, or a proposal or a node's change ended the round"]
+        facts["Model"] = [
+            "none: too few usable updates, or an exclusion, a proposal, a node's change or the upgrade "
+            "ended the round"
+        ]
     if value.rolled_back_index is not None:
         text = f"by the rollback at ledger index {value.rolled_back_index}: "
         facts["Abandoned"] = [text, render_reason(reasons, value.rolled_back_index)]

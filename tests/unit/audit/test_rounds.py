@@ -8,9 +8,16 @@ from msgspec.structs import replace
 
 from fedvault.audit import bundle, payloads
 from fedvault.audit.checks import Check, CheckError
+from fedvault.audit.reports import ExclusionReport
 from fedvault.audit.verify import verify_export
+from fedvault.cli.audit_text import format_report
 from fedvault.formats.blobs import SEGMENT_ELEMENTS, PayloadShape
+from fedvault.formats.encoding import Tag
+from fedvault.formats.governance import SetTaskState
+from fedvault.formats.round_records import ExclusionRecord
+from fedvault.ledger.rounds import create_exclusion_claim
 from tests.support.bundles import AuditedConsortium, create_spec
+from tests.support.governance import commit_changes
 
 all_versions = pytest.mark.parametrize("version", [1, 2, 3])
 
@@ -77,6 +84,28 @@ def test_round_without_a_model(tmp_path, update_count):
     report = verify_round(consortium, tmp_path)
     assert (report.fingerprint, report.rounds[0].outcome) == (None, "no_model")
     assert len(report.rounds[0].inputs) == update_count
+
+
+@pytest.mark.parametrize(
+    ("is_decided", "cause"), [(True, "the exclusion of an input"), (False, "a proposal")]
+)
+def test_cancelled_round_reports_its_exclusions_and_its_cause(tmp_path, is_decided, cause):
+    consortium, member = AuditedConsortium(), "member-01"
+    for index in range(4):
+        consortium.submit(index)
+    consortium.close()
+    if is_decided:
+        consortium.commit(consortium.ledger, consortium.create_decision(consortium.head))
+        claim = create_exclusion_claim(consortium.head.state, member)
+        signatures = consortium.sign_as_aggregators(consortium.head, Tag.EXCLUSION, claim)
+        consortium.commit(consortium.ledger, ExclusionRecord(1, member, signatures))
+    else:
+        consortium.exclude_unreadable(member)
+        commit_changes(consortium, consortium.ledger, SetTaskState("default", "finished"))
+    report = verify_round(consortium, tmp_path)
+    assert (report.matches, report.rounds[0].outcome) == (None, "cancelled")
+    assert report.rounds[0].excluded == [ExclusionReport(member, "unreadable", "attested")]
+    assert next(format_report(report)).startswith(f"Round 1: no model, as {cause}")
 
 
 @pytest.mark.parametrize("rule", ["clipped_mean", "trimmed_mean"])
