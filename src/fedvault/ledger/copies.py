@@ -4,9 +4,12 @@ Anyone who learns a fingerprint during an upload can certify it first, so the or
 not identify the author. The rule uses only facts that such a certificate cannot fake (journal/960).
 """
 
+from collections.abc import Iterator
+
 from msgspec.structs import replace
 
 from fedvault.errors import RefusedError
+from fedvault.formats.config import Config
 from fedvault.formats.state import FingerprintEntry, RoundState
 from fedvault.ledger.authorization import RETRAINING_ADVICE
 from fedvault.ledger.tables import Table, Tables, build_key
@@ -24,19 +27,29 @@ def record_use(tables: Tables, fingerprint: bytes, use: FingerprintEntry) -> Non
         tables.put(key, replace(use, is_revoked=False))
 
 
-def check_no_copy(tables: Tables, round_state: RoundState, fingerprint: bytes) -> None:
+def _iterate_uses(
+    tables: Tables, config: Config, task: str, fingerprint: bytes
+) -> Iterator[FingerprintEntry]:
+    """Yield the task's first use, and each member's last one, which is all that version 2 has recorded."""
+    member_keys = (build_key(Table.FINGERPRINT, fingerprint, member.name) for member in config.members)
+    for key in (_build_use_key(fingerprint, task), *member_keys):
+        if (use := tables.get(key, FingerprintEntry)) and use.task == task:
+            yield use
+
+
+def check_no_copy(tables: Tables, config: Config, round_state: RoundState, fingerprint: bytes) -> None:
     """Raise RefusedError if the update was an input of a model, or existed before the round's parent."""
-    first = tables.get(_build_use_key(fingerprint, round_state.task), FingerprintEntry)
-    if first is None or (parent := round_state.parent) is None:
+    if (parent := round_state.parent) is None:
         return
-    if first.is_disclosed:
-        cause = f"became an input of a model; {RETRAINING_ADVICE}"
-    elif first.round_number <= parent.round_number and first.parent != parent.fingerprint:
-        cause = "started from another model"
-    else:
-        return
-    raise RefusedError(
-        f"update {fingerprint.hex()} is a replay: it was submitted in round {first.round_id}, "
-        f"where it {cause}",
-        "replay",
-    )
+    for use in _iterate_uses(tables, config, round_state.task, fingerprint):
+        if use.is_disclosed:
+            cause = f"became an input of a model; {RETRAINING_ADVICE}"
+        elif use.round_number <= parent.round_number and use.parent != parent.fingerprint:
+            cause = "started from another model"
+        else:
+            continue
+        raise RefusedError(
+            f"update {fingerprint.hex()} is a replay: it was submitted in round {use.round_id}, "
+            f"where it {cause}",
+            "replay",
+        )

@@ -10,7 +10,6 @@ from fedvault.formats.governance import AnnulRevocation, EraseUpdate
 from fedvault.formats.round_ids import RoundId, build_round_id
 from fedvault.formats.round_records import Revocation, RevocationRecord
 from fedvault.formats.state import BlobEntry, FingerprintEntry, RetractionKind, RoundState, UpdateEntry
-from fedvault.ledger.copies import record_use
 from fedvault.ledger.retractions import append_revocation, get_annulment_prefix, is_revocation_final
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Transition
@@ -50,9 +49,6 @@ def _build_annulment_key(revocation: Revocation) -> bytes:
 def _mark_fingerprint(transition: Transition, revocation: Revocation, *, is_revoked: bool) -> None:
     if usage := transition.tables.get(key := _build_usage_key(revocation), FingerprintEntry):
         transition.tables.put(key, replace(usage, is_revoked=is_revoked))
-        if transition.config.version > 2:
-            # A certificate of an earlier version has not recorded its use.
-            record_use(transition.tables, revocation.fingerprint, usage)
 
 
 def _find_current_round(transition: Transition, revocation: Revocation) -> RoundState | None:

@@ -66,7 +66,7 @@ def certify_update(transition: Transition, record: UpdateRecord) -> None:
         authorization.check_replay(earlier, transition.state, member, fingerprint)
     use = FingerprintEntry(round_state.round_id, statement.parent, is_revoked=False)
     if transition.config.version > 2:
-        copies.check_no_copy(tables, round_state, fingerprint)
+        copies.check_no_copy(tables, transition.config, round_state, fingerprint)
         copies.record_use(tables, fingerprint, use)
     _certify_blob(transition, statement.blob, fingerprint, record.receipts)
     tables.put(fingerprint_key, use)

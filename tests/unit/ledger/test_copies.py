@@ -54,6 +54,16 @@ def test_copy_of_an_input_is_refused_after_a_rollback():
     scenario.assert_refused(create_update(scenario, COPIER), match="became an input of a model")
 
 
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_copy_of_an_update_of_version_2_is_refused_after_the_upgrade(monkeypatch, is_revoked):
+    monkeypatch.setattr("fedvault.ledger.chain.check_upgraded", lambda config, record: None)
+    scenario = Scenario(version=2)
+    certify_update(scenario, AUTHOR, is_revoked=is_revoked)
+    complete_round(scenario)
+    scenario.commit(Version3UpgradeRecord())
+    scenario.assert_refused(create_update(scenario, COPIER), match="was submitted in round 1")
+
+
 def test_update_of_version_2_is_not_copied_once_it_is_revoked(monkeypatch):
     monkeypatch.setattr("fedvault.ledger.chain.check_upgraded", lambda config, record: None)
     scenario = Scenario(version=2)

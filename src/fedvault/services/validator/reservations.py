@@ -54,7 +54,7 @@ class Reservations:
         check_sender(self._ledger.genesis, head.config, signed)
         check_round_open(head.state.round, statement.round_number)
         # The ledger would refuse the update, and a reservation would keep the member from submitting another.
-        check_no_copy(self._ledger.tables, head.state.round, statement.fingerprint)
+        check_no_copy(self._ledger.tables, head.config, head.state.round, statement.fingerprint)
         slot = statement.task, statement.round_number, statement.member
         if self._fingerprints.get(slot, statement.fingerprint) != statement.fingerprint:
             return False
