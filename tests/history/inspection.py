@@ -30,6 +30,26 @@ async def wait_for_rotation(ledger):
         head = await ledger.wait_for_head(head.header.height + 1)
 
 
+async def describe_abort(ledger, round_number):
+    """Return None if a manifest or the task's finish has ended the round."""
+    head = await ledger.read_barrier()
+    state = await get_round_state(ledger, head, round_number)
+    record = (await ledger.get_record(state.end_index)).record
+    if isinstance(record, ModelRecord) or round_number == head.state.last_opened_round:
+        return None
+    successor = await get_round_state(ledger, head, round_number + 1)
+    before, after = [
+        (await ledger.get_config(item.config_digest)).for_task(ledger.task) for item in (state, successor)
+    ]
+    return {
+        "ended_round": round_number,
+        "ledger_index": state.end_index,
+        "aggregators": sorted(before.active_aggregators),
+        "next_aggregators": sorted(after.active_aggregators),
+        "next_threshold": after.aggregator_threshold,
+    }
+
+
 async def _list_used_generations(ledger, state):
     """Return the (group, generation) pairs that the round's certified blobs name."""
     indexes = [*(entry.ledger_index for entry in state.updates), *filter(None, [state.end_index])]

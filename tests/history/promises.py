@@ -13,6 +13,7 @@ from tests.history.recorder import RETRYABLE_CODES
 from tests.history.reference import Reference
 
 MAX_TIMEOUT_OVERRUN_SECONDS = 30.0
+DECIDED_INPUT_SECONDS = 300.0
 CONTENT_REASONS = {"non_finite", "out_of_range"}
 EXPECTED_REFUSALS = {
     # `lineage` checks each `replay` and `invalid_input`, and `freshness` each `erased`.
@@ -212,6 +213,31 @@ def _check_unreadable_update(reference, timeline, number, member, genesis):
         yield f"round {number} excludes {member} as unreadable, with at most {shard_count} faulty holders"
 
 
+def _check_abort(reference, timeline, abort):
+    """Only a lost input of a decided round, or the replacement of too many aggregators, aborts a round.
+
+    A history has no change of the erasure code, and keeps enough participants for `min_updates`.
+    """
+    number, index = abort["ended_round"], abort["ledger_index"]
+    state, entry = reference.rounds[number], reference.log[index]
+    if entry["kind"] == "exclusion":
+        if reference.get_index("decision", number) > index:
+            yield "an exclusion ended it without a decision"
+        if {"member": entry["member"], "reason": "unreadable"} not in state["excluded"]:
+            yield f"it does not show the exclusion of {entry['member']} that ended it"
+        if (seconds := timeline.get_commit_interval(index)[1] - state["closed_at"]) < DECIDED_INPUT_SECONDS:
+            yield f"an exclusion ended it at most {seconds:.1f} s after its close"
+    elif entry["kind"] in ("proposal", "approval") and state["updates"]:
+        aggregators, threshold = set(abort["next_aggregators"]), abort["next_threshold"]
+        kept = aggregators.intersection(abort["aggregators"])
+        if aggregators == set(abort["aggregators"]) or len(kept) > min(
+            threshold - 1, len(aggregators) - threshold
+        ):
+            yield f"a proposal ended it, although the aggregators {sorted(kept)} remain"
+    else:
+        yield f"the {entry['kind']} record {index} ended it with {len(state['updates'])} updates"
+
+
 def check_models(reference, timeline):
     """A model is the clipped mean of exactly the round's certified, unrevoked and valid updates."""
     genesis = reference.select("genesis")[-1].arguments
@@ -222,6 +248,8 @@ def check_models(reference, timeline):
                 yield from _check_unreadable_update(reference, timeline, number, item["member"], genesis)
         if number and state["state"] == "ended" and not is_aborted:
             yield from (f"round {number}: {text}" for text in _check_model(reference, number, state, genesis))
+    for number, abort in reference.other_aborts.items():
+        yield from (f"round {number}: {text}" for text in _check_abort(reference, timeline, abort))
     for event in reference.select("audit"):
         if not event.succeeded:
             yield f"the replay or the bundle does not verify: {event}"

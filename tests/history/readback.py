@@ -11,7 +11,7 @@ from msgspec.structs import asdict
 from fedvault import Client
 from fedvault.client.ledger_reads import get_round_state
 from tests.cluster.harness import run_cli
-from tests.history.inspection import list_node_losses
+from tests.history.inspection import describe_abort, list_node_losses
 from tests.history.payloads import PayloadStore, encode_payload, list_markers
 from tests.history.recorder import Recorder
 from tests.history.records import HistoryWriter
@@ -22,6 +22,7 @@ ROUND_RECORD_KINDS = {
     "update",
     "revocation",
     "close",
+    "exclusion",
     "model",
     "evidence",
     "attestation_evidence",
@@ -40,6 +41,10 @@ def _read_round(recorder, store, round_number):
             store.save(encode_payload(update.tensors))
     if state and state.model and (model := recorder.get_model(round_number)[0]):
         store.save(encode_payload(model.tensors))
+    if state and state.state == "ended" and state.model is None:
+        client = recorder.client
+        if abort := client.run(describe_abort(client.session.ledger, round_number), READ_TIMEOUT_SECONDS):
+            recorder.writer.record_event("abort", abort)
 
 
 def _record_losses(client, writer):

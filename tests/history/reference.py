@@ -58,7 +58,7 @@ class Reference:
                 self.submissions[number, event.arguments["member"]].append(event)
 
     def _index_proposals(self):
-        """A proposal that rolls back or finishes the task ends a round, as a record without a model does."""
+        """A rollback, a finish and each of `other_aborts` end a round, as a record without a model does."""
         self.finish = next((event.arguments for event in self.select("finish")), None)
         self.finish_index = self.finish["ledger_index"] if self.finish else math.inf
         rollbacks = [event.arguments for event in self.select("rollback")]
@@ -71,8 +71,13 @@ class Reference:
         # The rollback of a finished task ends no round.
         rollbacks = [item for item in rollbacks if item["ledger_index"] <= self.finish_index]
         self.restored_rounds = {item["ended_round"]: item["restored_round"] for item in rollbacks}
+        self.other_aborts = {
+            event.arguments["ended_round"]: event.arguments
+            for event in self.select("abort")
+            if event.arguments["ledger_index"] not in (*self.rollback_indexes, self.finish_index)
+        }
         self.aborted_rounds = set()
-        for item in filter(None, [*rollbacks, self.finish]):
+        for item in filter(None, [*rollbacks, self.finish, *self.other_aborts.values()]):
             if self.get_index("model", item["ended_round"]) != item["ledger_index"]:
                 self.indexes["model", item["ended_round"], None].append(item["ledger_index"])
                 self.aborted_rounds.add(item["ended_round"])
@@ -129,7 +134,7 @@ class Reference:
         }
 
     def is_decided_input(self, round_number, member):
-        """The aggregators may have disclosed a decided model, even if a proposal then ended its round."""
+        """The aggregators may have disclosed a decided model, even if its round was then aborted."""
         if manifest := self.get_manifest(round_number):
             return any(item["member"] == member for item in manifest["inputs"])
         return round_number in self.aborted_rounds and self.get_index("decision", round_number) < math.inf
