@@ -582,3 +582,6 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1056](1056-erasure-of-uncertified-uploads.md) | An erasure left the shards of an interrupted upload | Holds |
 | [1057](1057-early-reinstatement.md) | No update was saved while returned nodes waited for their reinstatement | Holds |
 | [1071](1071-exclusions-during-a-slow-restart.md) | Exclusions while the store was still restarting | Holds |
+| [1100](1100-audit-omitted-the-exclusion-that-ended-a-round.md) | The audit omitted the exclusion that ended a round | Holds |
+| [1101](1101-copies-of-updates-of-release-0-2.md) | Exact copies of updates of release 0.2 were accepted | Holds |
+| [1102](1102-history-checker-and-aborted-rounds.md) | The history checker knew too few ends of a round | Holds |
