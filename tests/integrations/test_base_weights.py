@@ -210,13 +210,17 @@ QUANTIZATIONS = {
     "nested_nf4": {"load_in_4bit": True, "bnb_4bit_quant_type": "nf4", "bnb_4bit_use_double_quant": True},
     "float_storage": {"load_in_4bit": True, "bnb_4bit_quant_storage": torch.bfloat16},
 }
+QUANTIZED_ARCHITECTURES = {
+    "LlamaForCausalLM": DECODER | {"hidden_size": 64, "intermediate_size": 128, "head_dim": 32},
+    "GPT2LMHeadModel": {"n_embd": 64, "n_layer": 2, "n_head": 2, "vocab_size": 96},
+}
 
 
-def load_quantized_base(directory, quantization, dtype, is_stored_quantized=False):
+def load_quantized_base(
+    directory, quantization, dtype, is_stored_quantized=False, class_name="LlamaForCausalLM"
+):
     pytest.importorskip("bitsandbytes")
-    save_base(
-        directory, "LlamaForCausalLM", DECODER | {"hidden_size": 64, "intermediate_size": 128, "head_dim": 32}
-    )
+    save_base(directory, class_name, QUANTIZED_ARCHITECTURES[class_name])
     config = transformers.BitsAndBytesConfig(**QUANTIZATIONS[quantization])
     load_model = partial(transformers.AutoModelForCausalLM.from_pretrained, dtype=dtype, device_map="cpu")
     base = load_model(directory / "base", quantization_config=config)
@@ -242,6 +246,20 @@ def test_quantized_base_is_accepted_until_an_adapter_is_merged(
     merged = peft.PeftModel.from_pretrained(model.merge_and_unload(), tmp_path / "model-0")
     with pytest.raises(InvalidInputError, match=r"q_proj\.weight differs from the pinned checkpoint"):
         check_base_model(merged, spec, allow_unchecked_model=True)
+
+
+@pytest.mark.filterwarnings("ignore:Merge lora module", "ignore:fan_in_fan_out")
+@pytest.mark.parametrize("is_stored_quantized", [False, True])
+@pytest.mark.parametrize("quantization", QUANTIZATIONS)
+def test_quantized_conv1d_is_accepted_until_an_adapter_is_merged(tmp_path, quantization, is_stored_quantized):
+    """Transformers transposes the weight of a Conv1D before it quantizes it."""
+    base = load_quantized_base(tmp_path, quantization, torch.float32, is_stored_quantized, "GPT2LMHeadModel")
+    model, spec = pin_model(tmp_path, base, target_modules=["attn.c_proj"])
+    check_base_model(model, spec)
+    add_to_adapter(model, 2e-2)
+    merged = peft.PeftModel.from_pretrained(model.merge_and_unload(), tmp_path / "model-0")
+    with pytest.raises(InvalidInputError, match=r"attn\.c_proj\.weight differs from the pinned checkpoint"):
+        check_base_model(merged, spec)
 
 
 @pytest.mark.parametrize("quantization", ["fp4", "nested_nf4"])

@@ -4,6 +4,7 @@ from typing import Any
 
 import torch
 from safetensors import safe_open
+from transformers.pytorch_utils import Conv1D
 
 from fedvault.adapters.base_model import CheckpointTensor
 
@@ -23,6 +24,11 @@ def _read_tensor(checkpoint: dict[str, CheckpointTensor], key: str, device: Any)
         return file.get_tensor(key).to(device)
 
 
+def _orient_weight(layer: Any, stored: Any) -> Any:
+    """Transformers transposes the unquantized weight of a Conv1D, which `layer` has replaced."""
+    return stored.T.contiguous() if issubclass(getattr(layer, "source_cls", object), Conv1D) else stored
+
+
 def _dequantize_4_bit(data: Any, state: Any) -> Any:
     from bitsandbytes import functional, matmul_4bit
 
@@ -32,15 +38,17 @@ def _dequantize_4_bit(data: Any, state: Any) -> Any:
     return matmul_4bit(torch.eye(state.shape[1], dtype=state.dtype), data, quant_state=state).T.float()
 
 
-def _read_4_bit(weight: Any, checkpoint: dict[str, CheckpointTensor], key: str) -> tuple[Any, Any]:
+def _read_4_bit(layer: Any, checkpoint: dict[str, CheckpointTensor], key: str) -> tuple[Any, Any]:
     """Return the checkpoint's values, and the error that a load adds to each."""
     from bitsandbytes.functional import QuantState, quantize_4bit
 
+    weight = layer.weight
     state, stored = weight.quant_state, _read_tensor(checkpoint, key, weight.device)
     if f"{key}.absmax" in checkpoint:
         names = [name for name in checkpoint if name.startswith(f"{key}.")]
         entries = {name: _read_tensor(checkpoint, name, "cpu") for name in names}
         return _dequantize_4_bit(stored, QuantState.from_dict(entries, weight.device)), 0.0
+    stored = _orient_weight(layer, stored)
     quantized = quantize_4bit(
         stored.to(getattr(state, "original_dtype", state.dtype)),
         blocksize=state.blocksize,
@@ -54,11 +62,13 @@ def _dequantize_8_bit(data: Any, row_maxima: Any) -> Any:
     return data.float() * row_maxima.to(data.device).float()[:, None] / _INT8_MAX
 
 
-def _read_8_bit(weight: Any, checkpoint: dict[str, CheckpointTensor], key: str) -> tuple[Any, Any]:
+def _read_8_bit(layer: Any, checkpoint: dict[str, CheckpointTensor], key: str) -> tuple[Any, Any]:
     """Return the checkpoint's values, and the largest error that a load adds in each row."""
+    weight = layer.weight
     stored, maxima_key = _read_tensor(checkpoint, key, weight.device), key.removesuffix("weight") + "SCB"
     if maxima_key in checkpoint:
         return _dequantize_8_bit(stored, _read_tensor(checkpoint, maxima_key, weight.device)), 0.0
+    stored = _orient_weight(layer, stored)
     row_maxima = stored.float().abs().amax(1, keepdim=True)
     return stored.float(), row_maxima * (1 + _RELATIVE_TOLERANCE) / (2 * _INT8_MAX)
 
@@ -71,10 +81,10 @@ def has_checkpoint_values(layer: Any, checkpoint: dict[str, CheckpointTensor], k
         if getattr(weight, "quant_state", None) is None:
             # The first forward pass moves the scales from the weight to its layer.
             actual = _dequantize_8_bit(weight.data, layer.state.SCB if weight.SCB is None else weight.SCB)
-            expected, load_error = _read_8_bit(weight, checkpoint, key)
+            expected, load_error = _read_8_bit(layer, checkpoint, key)
         else:
             actual = _dequantize_4_bit(weight.data, weight.quant_state)
-            expected, load_error = _read_4_bit(weight, checkpoint, key)
+            expected, load_error = _read_4_bit(layer, checkpoint, key)
     if actual.shape != expected.shape:
         return False
     rounding_error = _RELATIVE_TOLERANCE * torch.maximum(actual.abs(), expected.abs()) + _ABSOLUTE_TOLERANCE
