@@ -261,6 +261,24 @@ def test_rounded_parent_is_refused_in_a_16_bit_task(create_cluster, tmp_path):
     )
 
 
+@pytest.mark.parametrize("is_in_place", [True, False])
+def test_changed_model_tensors_do_not_count_as_the_16_bit_parent(create_cluster, tmp_path, is_in_place):
+    layout = write_small_layout(tmp_path)
+    layout.write_text(layout.read_text().replace("float32", "float16"))
+    cluster = create_cluster(layout=layout)
+    parent, client = cluster.run_round(), cluster.get_client(MEMBER)
+    untrained = {name: values.astype("float16") for name, values in parent.tensors.items()}
+    for name, values in parent.tensors.items():
+        if is_in_place:
+            values += 0.25
+        else:
+            parent.tensors[name] = values + 0.25
+    with pytest.raises(InvalidInputError, match="untrained"):
+        client.submit_update(untrained, parent=parent, timeout=TIMEOUT)
+    trained = {name: values.astype("float16") for name, values in parent.tensors.items()}
+    assert client.submit_update(trained, parent=parent, timeout=TIMEOUT).round_number == 2
+
+
 @pytest.fixture
 def near_copy(cluster):
     """Almost the member's input of model 1, after a rollback to model 0."""

@@ -275,20 +275,21 @@ class Client:
                 from fedvault.adapters.source_models import check_source_model
 
                 check_source_model(PayloadLayout(spec).get_tensors(payload), spec)
-            # A float32 parent is longer than `buffer`, so `payload` has not overwritten it.
+            lacks_parent_values = False
             if parent is not None and spec.dtype != "float32" and not skip_checks:
-                check_rounded_parent(
-                    spec,
-                    payload,
-                    parent.tensors
-                    if isinstance(parent, results.Model)
-                    else PayloadLayout(spec, "float32").get_tensors(model),
-                )
+                if not isinstance(parent, results.Model):
+                    # A float32 parent is longer than `buffer`, so `payload` has not overwritten it.
+                    check_rounded_parent(spec, payload, PayloadLayout(spec, "float32").get_tensors(model))
+                elif compute_fingerprint(parent.payload, parent.blob_size) == parents[0]:
+                    # The caller can have replaced the items of `parent.tensors`.
+                    tensors = PayloadLayout(parent.spec, "float32").get_tensors(parent.payload)
+                    check_rounded_parent(spec, payload, tensors)
+                else:
+                    lacks_parent_values = True
         except InvalidInputError as error:
             raise InvalidInputError(f"{error}{tasks.describe_task_selection(session.ledger.head)}") from error
-        origin = Origin(
-            round_number, tuple(parents), task_selection.find_parent_task(parent), reference, max_round
-        )
+        parent_task = task_selection.find_parent_task(parent)
+        origin = Origin(round_number, tuple(parents), parent_task, reference, max_round, lacks_parent_values)
         update, log = NewUpdate(genesis, payload, origin), TrainingLog(self.home, self.task)
         submit = submit_unchecked_update if skip_checks else submission.submit_update
         with log.record_attempt(update.fingerprint, round_number, parents):

@@ -99,7 +99,7 @@ def check_rounded_parent(spec: AdapterSpec, payload: memoryview, parent: Mapping
 async def check_trained(session: Session, head: Head, update: NewUpdate) -> None:
     """Raise InvalidInputError if `update` has the values of the open round's parent.
 
-    A caller that names the parent has its values, and has called `check_rounded_parent`.
+    A caller that has the parent's values has called `check_rounded_parent`.
     """
     from fedvault.adapters.payload import PayloadLayout
 
@@ -109,7 +109,7 @@ async def check_trained(session: Session, head: Head, update: NewUpdate) -> None
         raise InvalidInputError(
             f"the adapter equals its parent, model {parent.round_number}, {_UNTRAINED_ADVICE}"
         )
-    if spec.dtype != "float32" and not update.origin.parents:
+    if spec.dtype != "float32" and (update.origin.lacks_parent_values or not update.origin.parents):
         model = await read_model(session, parent.round_number)
         check_rounded_parent(spec, update.payload, PayloadLayout(spec, "float32").get_tensors(model.payload))
 
