@@ -10,8 +10,10 @@ from msgspec.structs import replace
 from fedvault import RefusedError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
+from fedvault.home import signing_log
 from fedvault.home.signing_log import lock_reservations
 from fedvault.remote.shard_writer import Upload
+from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.harness import TIMEOUT
 from tests.cluster.task_support import create_task
 from tests.support.interrupted_submissions import CrashError
@@ -65,16 +67,20 @@ def test_near_copy_is_refused_in_each_task_with_the_same_parent(cluster, tmp_pat
     assert submit_update(cluster, "default", cluster.create_update(MEMBER, 3)).round_number == 2
 
 
-def test_near_copy_that_is_saved_during_the_upload_gets_the_update_refused(cluster, tmp_path):
-    update, *pending_copies = create_near_copies(cluster, tmp_path)
-    complete_upload = Upload.complete
+def submit_during_next_upload(cluster, task, tensors):
+    pending_copies, complete_upload = [tensors], Upload.complete
 
     async def submit_copy_and_upload(upload, config):
         if pending_copies:
-            await asyncio.to_thread(submit_update, cluster, "second", pending_copies.pop())
+            await asyncio.to_thread(submit_update, cluster, task, pending_copies.pop())
         return await complete_upload(upload, config)
 
-    with mock.patch.object(Upload, "complete", submit_copy_and_upload):
+    return mock.patch.object(Upload, "complete", submit_copy_and_upload)
+
+
+def test_near_copy_that_is_saved_during_the_upload_gets_the_update_refused(cluster, tmp_path):
+    update, near_copy = create_near_copies(cluster, tmp_path)
+    with submit_during_next_upload(cluster, "second", near_copy):
         assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
     assert submit_update(cluster, "default", cluster.create_update(MEMBER, 3)).round_number == 2
 
@@ -87,6 +93,54 @@ def test_near_copy_of_an_update_without_a_certificate_yet_is_refused(cluster, tm
     assert_replay(cluster, "second", near_copy, "nearly equals that of round 2, which can become")
     assert submit_update(cluster, "second", cluster.create_update(MEMBER, 3)).round_number == 1
     assert submit_update(cluster, "default", update).round_number == 2
+
+
+def reserve_without_stored_update(cluster, update):
+    """Reserve round 2 of `default` as release 0.2 did. No other process can read `update`."""
+    client = cluster.get_client(MEMBER, "default")
+    payload = build_payload(update, client.session.definition.spec)
+    signing_log.reserve_round(client.home, 2, compute_fingerprint(payload))
+
+
+def test_retry_of_an_unreadable_update_is_refused_after_its_near_copy(cluster, tmp_path):
+    update, near_copy = create_near_copies(cluster, tmp_path)
+    reserve_without_stored_update(cluster, update)
+    submit_update(cluster, "second", near_copy)
+    assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
+
+
+def test_retry_of_an_unreadable_update_is_refused_if_a_near_copy_is_saved_during_it(cluster, tmp_path):
+    update, near_copy = create_near_copies(cluster, tmp_path)
+    reserve_without_stored_update(cluster, update)
+    with submit_during_next_upload(cluster, "second", near_copy):
+        assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
+
+
+def test_retry_of_an_unreadable_update_makes_it_readable_for_other_tasks(cluster, tmp_path):
+    update, near_copy = create_near_copies(cluster, tmp_path)
+    reserve_without_stored_update(cluster, update)
+    ledger = cluster.get_client(MEMBER, "default").session.ledger
+    with mock.patch.object(ledger, "submit_record", side_effect=CrashError), pytest.raises(CrashError):
+        submit_update(cluster, "default", update)
+    assert_replay(cluster, "second", near_copy, "nearly equals that of round 2, which can become")
+    assert submit_update(cluster, "default", update).round_number == 2
+
+
+def test_near_copy_in_a_task_created_just_before_the_reservation_gets_the_update_refused(cluster, tmp_path):
+    cluster.run_round().save(tmp_path)
+    update, is_first_call = cluster.create_update(MEMBER, 2), True
+
+    def submit_copy_and_reserve(*arguments):
+        nonlocal is_first_call
+        if is_first_call:
+            is_first_call = False
+            create_task(cluster, "second", model=tmp_path)
+            submit_update(cluster, "second", {name: values * (1 + 2**-20) for name, values in update.items()})
+        return signing_log.reserve_round(*arguments)
+
+    with mock.patch("fedvault.client.submission.reserve_round", submit_copy_and_reserve):
+        assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
+    assert submit_update(cluster, "default", cluster.create_update(MEMBER, 3)).round_number == 2
 
 
 def test_reservations_of_one_home_exclude_each_other(cluster):

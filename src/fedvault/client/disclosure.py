@@ -6,7 +6,7 @@ Two models with some inputs in common reveal the others by their difference.
 import asyncio
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import nullcontext
 from functools import partial
 from typing import TYPE_CHECKING, Any, get_args
 
@@ -262,19 +262,34 @@ async def _check_distances(
         _refuse_near_copy(distances, round_id, is_current=number == head.state.round.number)
 
 
-@asynccontextmanager
-async def exclude_concurrent_copies(session: Session, head: Head, payload: memoryview) -> AsyncIterator[None]:
-    """Enclose the home's reservation of a round, so that of two near copies in two tasks one is refused."""
-    ledger, parent = session.ledger, head.state.round.parent
+async def _list_other_task_rounds(session: Session, head: Head, parent: ModelReference) -> list[RoundId]:
+    """Return the rounds of other tasks whose model equals `parent`."""
+    if not await _has_several_tasks(session, head):
+        return []
+    round_ids = await session.ledger.run_query(ModelRoundsQuery(parent.fingerprint), list[RoundId], head)
+    return [item for item in round_ids if split_round_id(item)[0] != session.ledger.task]
+
+
+async def reserve_without_near_copy(
+    session: Session, head: Head, payload: memoryview, reserve: Callable[[], None]
+) -> Head:
+    """Call `reserve` for the home's reservation, so that of two near copies in two tasks one is refused.
+
+    Return the head of a later read barrier. RefusedError can also follow the call.
+    """
+    parent = head.state.round.parent
     assert parent is not None
-    if await _has_several_tasks(session, ledger.head):
-        round_ids = await ledger.run_query(ModelRoundsQuery(parent.fingerprint), list[RoundId], ledger.head)
-        if any(split_round_id(item)[0] != ledger.task for item in round_ids):
-            async with lock_reservations(session.home):
-                await _check_other_tasks(session, parent, round_ids, payload)
-                yield
-            return
-    yield
+    checked = await _list_other_task_rounds(session, session.ledger.head, parent)
+    async with lock_reservations(session.home) if checked else nullcontext():
+        await _check_other_tasks(session, parent, checked, payload)
+        await asyncio.to_thread(reserve)
+    # A submission to a task that this barrier lacks starts later, and finds the reservation.
+    latest = await session.ledger.read_barrier()
+    round_ids = await _list_other_task_rounds(session, latest, parent)
+    if unchecked := [item for item in round_ids if item not in checked]:
+        async with lock_reservations(session.home):
+            await _check_other_tasks(session, parent, unchecked, payload)
+    return latest
 
 
 async def _check_other_tasks(

@@ -8,8 +8,8 @@ from functools import partial
 from fedvault.client.disclosure import (
     check_earlier_use,
     check_near_copies,
-    exclude_concurrent_copies,
     record_sketch,
+    reserve_without_near_copy,
 )
 from fedvault.client.interrupted_updates import fetch_interrupted_update
 from fedvault.client.kept_updates import UpdateKeeper
@@ -46,6 +46,7 @@ from fedvault.home.signing_log import (
     read_reservation,
     record_request,
     release_round,
+    replace_stored_update,
     reserve_round,
 )
 from fedvault.home.training_log import TrainingLog
@@ -213,12 +214,13 @@ class Submission:
         session, head, update = self.session, self.head, self.update
         self._is_repeated_update = await check_earlier_use(session, head, update)
         if reservation := read_reservation(session.home, self.round_id):
-            # The other checks have preceded the reservation.
+            # The checks of the other branch have preceded the reservation.
             check_reserved_parent(head, reservation)
         else:
             await check_trained(session, head, update)
             await check_named_parents(session, head, update)
-            await check_near_copies(session, head, update.payload)
+        # Another task may have saved a near copy while the reserved update was unreadable.
+        await check_near_copies(session, head, update.payload)
         log = TrainingLog(session.home, self.ledger.task)
         self._is_repeated_upload = log.record_upload(self.state.round_number)
         return SignedUpdate(session, head, encode_update(session, head, update, self.round_id))
@@ -228,19 +230,7 @@ class Submission:
         home, fingerprint = self.session.home, self.update.fingerprint
         if not is_dry_run:
             self._check_requested(read_requested_fingerprint(home, self.round_id))
-            holders = list_holders(item for _, item in sorted(signed.upload.receipts.items()))
-            stored = StoredUpdate(signed.encoded.statement, holders, signed.encoded.reference)
-            if (reserved := read_reservation(home, self.round_id)) is None:
-                async with exclude_concurrent_copies(self.session, self.head, self.update.payload):
-                    reserved = await asyncio.to_thread(
-                        reserve_round, home, self.round_id, fingerprint, stored
-                    )
-            if reserved.fingerprint != fingerprint:
-                raise RefusedError(
-                    f"this home is already submitting update {reserved.fingerprint.hex()} to round "
-                    f"{self.round_id}; submit that adapter, or wait for the next round",
-                    "conflict",
-                )
+            await self._reserve_in_home(signed)
         if not await reserve_at_validators(self.ledger, signed.authorization, is_dry_run=is_dry_run):
             release_round(home, self.round_id, fingerprint)
             raise RefusedError(
@@ -250,6 +240,36 @@ class Submission:
             )
         if not is_dry_run:
             self._check_requested(await asyncio.to_thread(record_request, home, self.round_id, fingerprint))
+
+    async def _reserve_in_home(self, signed: SignedUpdate) -> None:
+        home, fingerprint, is_new = self.session.home, self.update.fingerprint, False
+        holders = list_holders(item for _, item in sorted(signed.upload.receipts.items()))
+        stored = StoredUpdate(signed.encoded.statement, holders, signed.encoded.reference)
+
+        def write_reservation() -> None:
+            nonlocal is_new
+            is_new = read_reservation(home, self.round_id) is None
+            reserved = reserve_round(home, self.round_id, fingerprint, stored)
+            if reserved.fingerprint != fingerprint:
+                raise RefusedError(
+                    f"this home is already submitting update {reserved.fingerprint.hex()} to round "
+                    f"{self.round_id}; submit that adapter, or wait for the next round",
+                    "conflict",
+                )
+            if reserved.stored != stored:
+                replace_stored_update(home, self.round_id, fingerprint, stored)
+
+        try:
+            head = await reserve_without_near_copy(
+                self.session, self.head, self.update.payload, write_reservation
+            )
+        except RefusedError:
+            if is_new:
+                release_round(home, self.round_id, fingerprint)
+            raise
+        if self._barrier_head is None and _may_use_stale_head(self.update.origin):
+            self._barrier_head = head
+        set_stage(RESERVATION_STAGE, "no_quorum")
 
     def _check_requested(self, requested: bytes | None) -> None:
         """Validators that were emptied or replaced lack the reservation of the home's earlier request."""
@@ -281,11 +301,7 @@ class Submission:
             # The earlier certificate may have been revoked during the upload.
             await check_earlier_use(self.session, self.head, self.update)
             set_stage(RESERVATION_STAGE, "no_quorum")
-        async with start_tasks(self.reserve_round(signed, is_dry_run=False)) as (reservation,):
-            if self._barrier_head is None and _may_use_stale_head(self.update.origin):
-                self._barrier_head = await self.ledger.read_barrier()
-                set_stage(RESERVATION_STAGE, "no_quorum")
-            await reservation
+        await self.reserve_round(signed, is_dry_run=False)
 
     async def _certify_update(self) -> RecordProof | None:
         """Return None after a failure, which `state` then has."""

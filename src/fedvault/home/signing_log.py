@@ -97,6 +97,15 @@ def reserve_round(
     return _create_file(_get_path(home, round_id), Reservation(fingerprint, stored))
 
 
+def replace_stored_update(home: Home, round_id: RoundId, fingerprint: bytes, stored: StoredUpdate) -> None:
+    """Point the reservation for `fingerprint` to a later upload, because the earlier one may be lost."""
+    path = _get_path(home, round_id)
+    try:
+        write_file(path, _encode_reservation(Reservation(fingerprint, stored)))
+    except (OSError, DurabilityError) as error:
+        raise InvalidInputError(f"cannot write {path}, so the update was not submitted: {error}") from error
+
+
 def read_requested_fingerprint(home: Home, round_id: RoundId) -> bytes | None:
     """Return the update whose certification request for the round this home may have signed."""
     request = _read_file(_get_request_path(home, round_id))
