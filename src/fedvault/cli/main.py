@@ -8,8 +8,8 @@ import os
 import signal
 import sys
 import threading
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 
 import click
 
@@ -53,20 +53,28 @@ _LINUX_MODULES = {"fcntl", "resource", "uvloop"}
 _RETRYABLE_ERRNOS = {errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, errno.ENFILE, errno.ENOMEM}
 
 
+@contextmanager
+def _convert_broken_pipe() -> Iterator[None]:
+    """click would exit with 1, which means that data failed a check."""
+    try:
+        yield
+    except BrokenPipeError as error:
+        raise UnavailableError(str(error)) from error
+
+
 class LazyGroup(click.Group):
     def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
         if args and (option := args[0].partition("=")[0]) in ("--home", "--json", "--timeout"):
             raise click.UsageError(
                 f"{option} must follow the subcommand, as in: fedvault round show --home DIR --json", ctx
             )
-        return super().parse_args(ctx, args)
+        # --help and --version print here.
+        with _convert_broken_pipe():
+            return super().parse_args(ctx, args)
 
     def invoke(self, ctx: click.Context) -> object:
-        try:
+        with _convert_broken_pipe():
             return super().invoke(ctx)
-        except BrokenPipeError as error:
-            # click would exit with 1, which means that data failed a check.
-            raise UnavailableError(str(error)) from error
 
     def list_commands(self, ctx: click.Context) -> list[str]:
         return sorted(COMMANDS)

@@ -145,13 +145,14 @@ def test_standard_output_on_a_full_disk_gives_the_status_of_a_temporary_error(tm
     assert (result.returncode, result.stderr) == (4, "Error: [Errno 28] No space left on device\n")
 
 
-def test_closed_pipe_exits_with_4(tmp_path):
+@pytest.mark.parametrize("arguments", [["fingerprint", "."], ["--help"], ["--version"]])
+def test_closed_pipe_exits_with_4(tmp_path, arguments):
     spec, payload = create_spec(SMALL_MODEL)
     save_adapter(tmp_path, payload, spec)
     with subprocess.Popen(["true"], stdin=subprocess.PIPE) as reader:
         reader.wait()
-        command = [sys.executable, "-m", "fedvault", "fingerprint", tmp_path]
-        result = subprocess.run(command, stdout=reader.stdin, stderr=subprocess.PIPE, text=True)
+        command = [sys.executable, "-m", "fedvault", *arguments]
+        result = subprocess.run(command, cwd=tmp_path, stdout=reader.stdin, stderr=subprocess.PIPE, text=True)
     assert (result.returncode, result.stderr) == (4, "Error: [Errno 32] Broken pipe\n")
 
 
