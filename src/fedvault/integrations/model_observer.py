@@ -13,7 +13,6 @@ import torch
 from peft import PeftModel
 from peft.tuners.tuners_utils import BaseTunerLayer
 from torch.nn.modules.module import register_module_forward_pre_hook
-from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from fedvault.adapters.base_weights import STATISTICS_ADVICE, equals_after_rounding, get_running_statistics
 from fedvault.adapters.names import normalize_names
@@ -27,6 +26,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.optimizers import reset_weight_copies
 from fedvault.integrations.step_hooks import HookMonitor
+from fedvault.integrations.thread_hooks import register_thread_hook
 from fedvault.integrations.updates import Tensors
 
 
@@ -135,20 +135,20 @@ class ModelObserver:
                     }
                     handle.remove()
 
-        def prepare_step(optimizer: Any, *arguments: Any) -> None:
-            if self._model is None or threading.get_ident() != thread_id:
+        def prepare_step(optimizer: Any) -> None:
+            if self._model is None:
                 return
             if optimizer not in seen_optimizers:
                 seen_optimizers.add(optimizer)
                 reset_weight_copies(optimizer, get_adapter_parameters(self._model))
             if not self._allow_unchecked_model:
                 self._hook_monitor = self._hook_monitor or HookMonitor(get_adapter_parameters(self._model))
-                self._hook_monitor.wrap_hooks(optimizer, prepare_step)
+                self._hook_monitor.wrap_hooks(optimizer)
 
         try:
             with (
                 register_module_forward_pre_hook(check_module) as handle,
-                register_optimizer_step_pre_hook(prepare_step),
+                register_thread_hook(prepare_step),
             ):
                 yield
         finally:

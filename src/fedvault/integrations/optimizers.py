@@ -2,7 +2,6 @@
 
 import gc
 import inspect
-import threading
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -11,9 +10,9 @@ from typing import Any
 from weakref import WeakSet
 
 import torch
-from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from fedvault.errors import InvalidInputError
+from fedvault.integrations.thread_hooks import register_thread_hook
 
 _SAMPLED_ELEMENTS_PER_TENSOR = 256
 # The distance is relative to the weights' norm. Moments and other gradient statistics have a distance of
@@ -21,6 +20,8 @@ _SAMPLED_ELEMENTS_PER_TENSOR = 256
 _MAX_COPY_DISTANCE = 0.25
 # Subclasses of Tensor hold quantized moments.
 _PLAIN_TENSOR_TYPES = (torch.Tensor, torch.nn.Parameter)
+# Each optimizer of bitsandbytes refers to these singletons, which list tensors of every model in the process.
+_REGISTRY_TYPE_NAMES = ("GlobalOptimManager", "GlobalPageManager")
 HOOK_ATTRIBUTES = ("_optimizer_step_pre_hooks", "_optimizer_step_post_hooks")
 
 
@@ -63,6 +64,8 @@ def _list_references(item: Any) -> list[Any]:
         return [*(item.__closure__ or ()), item.__defaults__]
     # Classes, modules and frames lead to every object of the process. Each optimizer has its own check.
     if issubclass(type(item), type | ModuleType | FrameType | torch.Tensor | torch.optim.Optimizer):
+        return []
+    if type(item).__name__ in _REGISTRY_TYPE_NAMES and type(item).__module__.startswith("bitsandbytes."):
         return []
     return gc.get_referents(item)
 
@@ -129,14 +132,14 @@ def clear_state(optimizer: Any) -> None:
 @contextmanager
 def clear_state_at_first_step() -> Iterator[None]:
     """Clear the state of each optimizer that the body runs on this thread, before its first step."""
-    cleared, thread_id = WeakSet[Any](), threading.get_ident()
+    cleared = WeakSet[Any]()
 
-    def clear_once(optimizer: Any, *arguments: Any) -> None:
-        if threading.get_ident() == thread_id and optimizer not in cleared:
+    def clear_once(optimizer: Any) -> None:
+        if optimizer not in cleared:
             cleared.add(optimizer)
             clear_state(optimizer)
 
-    with register_optimizer_step_pre_hook(clear_once):
+    with register_thread_hook(clear_once):
         yield
 
 
