@@ -272,6 +272,56 @@ def test_4_bit_base_is_accepted_after_an_inference(tmp_path, quantization):
     check_base_model(model, spec)
 
 
+def convert_cpu_layout(model, cycle_count):
+    """Do what an evaluation and then `state_dict` do on a CPU with AVX512-BF16."""
+    from bitsandbytes.functional import _convert_weight_packed_for_cpu
+
+    for _ in range(cycle_count):
+        for weight in model.parameters():
+            if hasattr(weight, "quant_state"):
+                weight.data, _ = _convert_weight_packed_for_cpu(weight.data, weight.quant_state)
+        model.state_dict()
+
+
+@pytest.mark.filterwarnings("ignore:Merge lora module")
+@pytest.mark.parametrize("change", ["merge", "scale"])
+def test_requantized_scales_are_accepted_until_the_base_changes(tmp_path, change):
+    pytest.importorskip("bitsandbytes")
+    base = save_base(tmp_path, "LlamaForCausalLM", QUANTIZED_ARCHITECTURES["LlamaForCausalLM"])
+    for weight in base.parameters():
+        # Trained weights have outliers, which make the nested scales coarse.
+        weight.data *= (torch.randn_like(weight) * 1.5).exp()
+    base.save_pretrained(tmp_path / "base")
+    config = transformers.BitsAndBytesConfig(**QUANTIZATIONS["nested_nf4"])
+    base = type(base).from_pretrained(tmp_path / "base", quantization_config=config, device_map="cpu")
+    model, spec = pin_model(tmp_path, base, target_modules=["q_proj"])
+    for cycle_count in (1, 50):
+        convert_cpu_layout(model, cycle_count)
+        check_base_model(model, spec)
+    if change == "merge":
+        add_to_adapter(model, 2e-2)
+        model = peft.PeftModel.from_pretrained(model.merge_and_unload(), tmp_path / "model-0")
+    else:
+        base.model.layers[0].self_attn.q_proj.weight.quant_state.state2.absmax *= 1.5
+    convert_cpu_layout(model, 1)
+    with pytest.raises(InvalidInputError, match=r"q_proj\.weight differs from the pinned checkpoint"):
+        check_base_model(model, spec)
+
+
+@pytest.mark.parametrize("class_name", QUANTIZED_ARCHITECTURES)
+def test_8_bit_layer_with_a_float_weight_is_compared(tmp_path, class_name):
+    pytest.importorskip("bitsandbytes")
+    base = save_base(tmp_path, class_name, QUANTIZED_ARCHITECTURES[class_name])
+    config = transformers.BitsAndBytesConfig(load_in_8bit=True, llm_int8_has_fp16_weight=True)
+    base = type(base).from_pretrained(tmp_path / "base", quantization_config=config, device_map="cpu")
+    weight = next(item for item in base.parameters() if hasattr(item, "has_fp16_weights"))
+    model, spec = pin_model(tmp_path, base, target_modules=["q_proj", "c_attn"])
+    check_base_model(model, spec)
+    weight.data[-1, -1] += 0.5
+    with pytest.raises(InvalidInputError, match="differs from the pinned checkpoint"):
+        check_base_model(model, spec)
+
+
 @pytest.mark.parametrize("is_buffer", [False, True])
 def test_unknown_quantization_is_refused_by_default(tmp_path, is_buffer):
     base = save_base(tmp_path, "LlamaForCausalLM", DECODER)
