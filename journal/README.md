@@ -582,6 +582,14 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1056](1056-erasure-of-uncertified-uploads.md) | An erasure left the shards of an interrupted upload | Holds |
 | [1057](1057-early-reinstatement.md) | No update was saved while returned nodes waited for their reinstatement | Holds |
 | [1071](1071-exclusions-during-a-slow-restart.md) | Exclusions while the store was still restarting | Holds |
+| [1080](1080-quantized-conv1d.md) | An unchanged GPT-2 base in 4 or 8 bits was refused | Holds |
+| [1081](1081-parent-trained-in-place.md) | A 16-bit update that was trained in place was refused as untrained | Holds |
+| [1082](1082-near-copies-at-a-retry.md) | One home still saved near copies in two tasks | Holds |
+| [1083](1083-hooks-of-two-threads.md) | Two Flower clients in one process slowed down, and then crashed | Holds |
+| [1084](1084-registries-of-bitsandbytes.md) | A process's second Trainer with 8-bit Adam was refused | Holds |
+| [1085](1085-help-into-a-closed-pipe.md) | `--help` and `--version` exited with 1 into a closed pipe | Holds |
+| [1086](1086-cost-of-the-base-check.md) | The cost of comparing every base weight | Holds |
+| [1087](1087-drifting-nested-scales.md) | QLoRA with double quantization was refused after an evaluation on a CPU | Holds |
 | [1100](1100-audit-omitted-the-exclusion-that-ended-a-round.md) | The audit omitted the exclusion that ended a round | Holds |
 | [1101](1101-copies-of-updates-of-release-0-2.md) | Exact copies of updates of release 0.2 were accepted | Holds |
 | [1102](1102-history-checker-and-aborted-rounds.md) | The history checker knew too few ends of a round | Holds |
