@@ -63,6 +63,21 @@ def test_recovery_abandons_blocks_that_only_a_vote_log_proves_once_that_log_is_d
     wait_for_commit(simulation, simulation.nodes)
 
 
+def test_admission_that_needs_a_newcomer_without_a_vote_log_waits_for_the_absent_founder():
+    """The commands refuse this admission, unless the founder fails after their check. That is two faults."""
+    simulation = Simulation(Scenario(4, 60_000, (ValidatorChange(1000, "add"),), offline_indexes=(3, 4)), 0)
+    *founders, absent = simulation.nodes[:4]
+    simulation.advance_time(1000)
+    simulation.wait_until(lambda: all(node.replica.validators.epoch for node in founders), "no admission")
+    newcomer, height = simulation.nodes[4], founders[0].height
+    newcomer.log = None
+    newcomer.start()
+    simulation.advance_time(simulation.now_ms + 20_000)
+    assert (founders[0].height, newcomer.height, newcomer.is_ready) == (height, height, False)
+    absent.start()
+    simulation.wait_until(lambda: newcomer.is_ready and newcomer.height > height, "no commit")
+
+
 def test_recovery_without_any_block_or_log_starts_no_chain():
     simulation = Simulation(Scenario(4, 20_000), 0)
     simulation.advance_time(1000)
