@@ -143,8 +143,10 @@ def test_home_signs_no_second_request_after_the_loss_of_the_shards_and_the_reser
     nodes, validators = cluster.list_names("storage"), cluster.list_names("validator")
     cluster.wipe(*nodes)
     cluster.stop(*validators)
-    for name in validators:
-        (path,) = cluster.get_data_directory(name).rglob("reservations*")
+    # The client has waited only for a quorum, so one validator may have stored no reservation.
+    paths = [path for name in validators for path in cluster.get_data_directory(name).rglob("reservations*")]
+    assert len(paths) >= 3
+    for path in paths:
         path.unlink()
     cluster.start(*nodes, *validators)
     refusal = get_refusal(cluster, second, 1)
