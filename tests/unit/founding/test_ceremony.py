@@ -221,6 +221,16 @@ def test_newcomer_gets_one_first_vote_log(founding, tmp_path, uses_command):
         assert vote_log.VoteLog(directory).read_entries() == expected_entries
 
 
+def test_start_from_a_copy_of_only_the_keys_names_the_missing_vote_log(founding, tmp_path, caplog):
+    create_home(tmp_path / "newcomer", "newcomer")
+    write_json_file(tmp_path / "newcomer" / "genesis.json", GenesisFile(founding.genesis, {}))
+    (tmp_path / "newcomer" / "unused-validator-key").unlink()
+    (directory := tmp_path / "data").mkdir()
+    initialize_newcomer(Home(tmp_path / "newcomer"), directory)
+    assert vote_log.VoteLog(directory).read_entries() is None
+    assert "fedvault validator init" in caplog.text
+
+
 def test_start_with_a_recovery_order_creates_no_first_vote_log(founding, tmp_path):
     create_home(tmp_path / "newcomer", "newcomer")
     write_json_file(tmp_path / "newcomer" / "genesis.json", GenesisFile(founding.genesis, {}))

@@ -10,7 +10,7 @@ from fedvault.home.unused_validator_key import is_validator_key_unused, mark_val
 from fedvault.runtime.locks import lock_directory
 from fedvault.services.owner_marker import DirectoryOwner, check_marker, write_marker
 from fedvault.services.validator.data_directory import read_recovery_request
-from fedvault.services.validator.vote_log import VoteLog
+from fedvault.services.validator.vote_log import VOTE_LOG_NAME, VoteLog
 
 logger = logging.getLogger(__name__)
 
@@ -53,4 +53,9 @@ def initialize_newcomer(home: Home, data_directory: Path) -> None:
             with closing(VoteLog(data_directory)) as log:
                 _create_log(home, log)
     except OSError as error:
-        logger.warning("cannot create the first vote log; run `fedvault validator init`: %s", error)
+        logger.warning("cannot create the first vote log: %s", error)
+    if not (data_directory / VOTE_LOG_NAME).exists():
+        logger.warning(
+            "this validator has no vote log, so it votes only after a quorum of the others has answered; "
+            "if it has never voted, stop it and run `fedvault validator init` in the home that made its key"
+        )
