@@ -6,6 +6,7 @@ pytest.importorskip("peft")
 
 import numpy as np
 import torch
+from safetensors.numpy import load_file
 
 from fedvault.integrations.deadlines import Deadline
 from tests.integrations import training
@@ -125,6 +126,19 @@ def test_second_resume_does_not_submit_the_rounding_of_a_16_bit_adapter(create_t
         create_trainer(task, tmp_path, model=load_bfloat16_model())[0].train(resume_from_checkpoint=True)
     parent, update = task.client.get_model(1).tensors, task.client.get_update(2, MEMBER).tensors
     assert 0 < max(np.abs(update[name] - parent[name]).max() for name in parent) < 1e-6
+
+
+def test_trainer_of_a_compiled_model_loads_its_best_checkpoint(create_task, tmp_path):
+    task, model = create_task(steps=4, last_round=1), training.load_tiny_model()
+    options = {"eval_strategy": "steps", "eval_steps": 2, "save_strategy": "steps", "save_steps": 2}
+    options |= {"load_best_model_at_end": True, "label_names": ["labels"], "remove_unused_columns": False}
+    trainer, _ = create_trainer(task, tmp_path, model=torch.compile(model, backend="eager"), **options)
+    # Equal results make the first checkpoint the best one.
+    trainer.args.metric_for_best_model, trainer.compute_metrics = "score", lambda _: {"score": 0}
+    with task.run_responding_peers():
+        trainer.train()
+    expected = load_file(tmp_path / "checkpoint-2" / "adapter_model.safetensors")
+    assert_equal_tensors(copy_adapter(model, task.spec), expected)
 
 
 def test_trainer_of_a_compiled_model_resumes(create_task, tmp_path):

@@ -489,6 +489,7 @@ def _checkpoint_inner_model(trainer: Any) -> None:
     model, save = unwrap_model(trainer.model), trainer._save
     trainer._save = lambda directory=None, state_dict=None: save(directory, model.state_dict())
     trainer._load_from_checkpoint = partial(load_adapter_checkpoint, model)
+    trainer._load_best_model = lambda: load_adapter_checkpoint(model, trainer.state.best_model_checkpoint)
 
 
 def _count_examples(dataloader: Any, results: dict[str, Any]) -> int:
