@@ -322,6 +322,18 @@ def test_8_bit_layer_with_a_float_weight_is_compared(tmp_path, class_name):
         check_base_model(model, spec)
 
 
+@pytest.mark.parametrize("dtype", [torch.int64, torch.bool])
+def test_index_or_mask_parameter_is_accepted_while_it_equals_the_checkpoint(tmp_path, dtype):
+    base = save_base(tmp_path, "LlamaForCausalLM", DECODER)
+    base.model.indices = torch.nn.Parameter(torch.arange(4).to(dtype), requires_grad=False)
+    base.save_pretrained(tmp_path / "base")
+    model, spec = pin_model(tmp_path, base, target_modules=["q_proj"])
+    check_base_model(model, spec)
+    base.model.indices.data[0] = 1
+    with pytest.raises(InvalidInputError, match=r"model\.indices"):
+        check_base_model(model, spec)
+
+
 @pytest.mark.parametrize("is_buffer", [False, True])
 def test_unknown_quantization_is_refused_by_default(tmp_path, is_buffer):
     base = save_base(tmp_path, "LlamaForCausalLM", DECODER)

@@ -19,7 +19,7 @@ from transformers.core_model_loading import revert_weight_conversion
 
 from fedvault.adapters import base_model as checkpoints
 from fedvault.adapters.names import normalize_name
-from fedvault.adapters.quantized_weights import has_checkpoint_values, is_bitsandbytes_weight
+from fedvault.adapters.quantized_weights import has_checkpoint_values, is_bitsandbytes_weight, is_stored_index
 from fedvault.adapters.rewritten_weights import Rewrite, find_rewrite
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
@@ -200,6 +200,8 @@ def _check_loaded_weights(model: Any, spec: AdapterSpec, directory: Path) -> lis
             if key and not item.rewrite and is_bitsandbytes_weight(getattr(layer, "weight", None)):
                 if not has_checkpoint_values(layer, stored, key):
                     raise _create_difference_error(name, source)
+                unchecked_names.pop(item.identifier, None)
+            elif key and is_stored_index(getattr(layer, name.rpartition(".")[2], None), stored, key):
                 unchecked_names.pop(item.identifier, None)
             continue
         is_dequantized = key is not None and stored[key].dtype not in _FLOAT_CODES

@@ -26,6 +26,13 @@ def _read_tensor(checkpoint: dict[str, CheckpointTensor], key: str, device: Any)
         return file.get_tensor(key).to(device)
 
 
+def is_stored_index(parameter: Any, checkpoint: dict[str, CheckpointTensor], key: str) -> bool:
+    """Return whether `parameter` is an index or a mask, not a quantized weight, and equals tensor `key`."""
+    if type(parameter) is not torch.nn.Parameter or parameter.dtype not in (torch.int64, torch.bool):
+        return False
+    return not parameter.is_meta and torch.equal(parameter.cpu(), _read_tensor(checkpoint, key, "cpu"))
+
+
 def _orient_weight(layer: Any, stored: Any) -> Any:
     """Transformers transposes the unquantized weight of a Conv1D, which `layer` has replaced."""
     return stored.T.contiguous() if issubclass(getattr(layer, "source_cls", object), Conv1D) else stored
