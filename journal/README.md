@@ -592,6 +592,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1085](1085-help-into-a-closed-pipe.md) | `--help` and `--version` exited with 1 into a closed pipe | Holds |
 | [1086](1086-cost-of-the-base-check.md) | The cost of comparing every base weight | Holds |
 | [1087](1087-drifting-nested-scales.md) | QLoRA with double quantization was refused after an evaluation on a CPU | Holds |
+| [1088](1088-best-checkpoint-of-a-compiled-model.md) | A compiled model with `load_best_model_at_end` crashed after its last round | Holds |
+| [1089](1089-index-parameters.md) | An integer parameter counted as an unknown quantization | Holds |
 | [1100](1100-audit-omitted-the-exclusion-that-ended-a-round.md) | The audit omitted the exclusion that ended a round | Holds |
 | [1101](1101-copies-of-updates-of-release-0-2.md) | Exact copies of updates of release 0.2 were accepted | Holds |
 | [1102](1102-history-checker-and-aborted-rounds.md) | The history checker knew too few ends of a round | Holds |
