@@ -290,8 +290,22 @@ def near_copy(cluster):
     return {name: values * (1 + 2**-20) for name, values in update.items()}, cluster.get_client().get_model()
 
 
-def test_near_copy_check_waits_for_holders_that_are_down(cluster, near_copy):
+def test_near_copy_check_uses_the_sketch_while_holders_are_down(cluster, near_copy):
+    update, parent = near_copy
+    error = UnavailableError("the holders are down")
+    with mock.patch("fedvault.client.disclosure.fetch_update", side_effect=error):
+        assert get_refusal(cluster, update, parent=parent).code == "replay"
+        trained = cluster.create_update(MEMBER, 7, parent)
+        assert (
+            cluster.get_client(MEMBER).submit_update(trained, parent=parent, timeout=TIMEOUT).round_number
+            == 3
+        )
+
+
+def test_near_copy_check_without_a_sketch_waits_for_holders_that_are_down(cluster, near_copy):
     (update, parent), holders = near_copy, locate_shards(cluster, 1, MEMBER)
+    for path in cluster.get_home(MEMBER).glob("training/*/sketch-*"):
+        path.unlink()
     cluster.kill(*holders)
     with defer_timeouts_to_stage("waiting to compare"), pytest.raises(UnavailableError):
         cluster.get_client(MEMBER).submit_update(update, parent=parent, timeout=0.1)

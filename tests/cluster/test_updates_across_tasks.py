@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedvault import RefusedError
+from fedvault import RefusedError, UnavailableError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
 from fedvault.home import signing_log
@@ -141,6 +141,17 @@ def test_near_copy_in_a_task_created_just_before_the_reservation_gets_the_update
     with mock.patch("fedvault.client.submission.reserve_round", submit_copy_and_reserve):
         assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
     assert submit_update(cluster, "default", cluster.create_update(MEMBER, 3)).round_number == 2
+
+
+def test_unreadable_update_without_a_certificate_blocks_only_its_near_copy(cluster, tmp_path):
+    update, near_copy = create_near_copies(cluster, tmp_path)
+    ledger = cluster.get_client(MEMBER, "default").session.ledger
+    with mock.patch.object(ledger, "submit_record", side_effect=CrashError), pytest.raises(CrashError):
+        submit_update(cluster, "default", update)
+    error = UnavailableError("the holders are down")
+    with mock.patch("fedvault.client.disclosure.fetch_interrupted_update", side_effect=error):
+        assert_replay(cluster, "second", near_copy, "nearly equals that of round 2, which can become")
+        assert submit_update(cluster, "second", cluster.create_update(MEMBER, 3)).round_number == 1
 
 
 def test_reservations_of_one_home_exclude_each_other(cluster):

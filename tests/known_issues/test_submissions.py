@@ -10,6 +10,7 @@ from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
 from tests.known_issues.support import KnownIssueError, known_issue
+from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.interrupted_submissions import CrashError, submit_until_reserved
 from tests.support.storage import get_shard_root, list_shard_copies, restore_empty_backups
 
@@ -85,3 +86,22 @@ def test_near_copies_from_two_copies_of_a_home_are_not_saved_in_two_tasks(cluste
         assert error.code == "replay"
         return
     raise KnownIssueError("both tasks have certified the same training")
+
+
+@known_issue
+def test_home_without_a_sketch_submits_while_its_earlier_input_is_unreadable(cluster):
+    client, parent = cluster.get_client(MEMBER), cluster.get_client().get_model()
+    cluster.run_round()
+    execute_proposal(cluster, "--rollback", 0)
+    for path in cluster.get_home(MEMBER).glob("training/*/sketch-*"):
+        path.unlink()
+    update, outage = cluster.create_update(MEMBER, 7, parent), UnavailableError("the holders are down")
+    try:
+        with (
+            mock.patch("fedvault.client.disclosure.fetch_update", side_effect=outage),
+            defer_timeouts_to_stage("waiting to compare"),
+        ):
+            client.submit_update(update, parent=parent, timeout=0.1)
+    except UnavailableError as error:
+        assert "waiting to compare" in str(error)
+        raise KnownIssueError("the submission waits for the holders") from error

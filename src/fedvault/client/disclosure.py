@@ -8,14 +8,13 @@ import math
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import nullcontext
 from functools import partial
-from typing import TYPE_CHECKING, Any, get_args
+from typing import TYPE_CHECKING, Any, NamedTuple, get_args
 
 from msgspec.structs import replace
 
 from fedvault.client.blob_reads import READ_RETRY_SECONDS, CertifiedModel, fetch_update, read_model
 from fedvault.client.interrupted_updates import fetch_interrupted_update
 from fedvault.client.ledger_reads import get_round_state, iterate_child_rounds
-from fedvault.client.results import Update
 from fedvault.client.session import Session
 from fedvault.client.task_selection import has_other_tasks
 from fedvault.client.updates import NewUpdate, convert_fingerprints
@@ -40,6 +39,12 @@ if TYPE_CHECKING:
 # The radius of a near copy, as a fraction of an earlier update's distance from its parent. The same training
 # on other hardware stays far below it.
 NEAR_COPY_FRACTION = 0.1
+
+
+class Sketch(NamedTuple):
+    """What `record_sketch` has kept of an update."""
+
+    content: bytes
 
 
 async def _has_certificate(ledger: LedgerClient, head: Head, query: FingerprintQuery) -> bool:
@@ -149,19 +154,35 @@ async def _iterate_disclosed_rounds(
                 yield state.number, entry.fingerprint
 
 
-async def _fetch_earlier_update(session: Session, round_number: int) -> Update | None:
-    """Return None if the update is malformed or lost for good. Wait for holders that are down."""
+def _read_sketch(session: Session, fingerprint: bytes) -> Sketch | None:
+    from fedvault.client.sketches import SKETCH_BYTES
+
+    content = TrainingLog(session.home).read_sketch(fingerprint)
+    return Sketch(content) if content and len(content) == SKETCH_BYTES else None
+
+
+async def _fetch_earlier_update(
+    session: Session, round_number: int, fingerprint: bytes
+) -> memoryview | Sketch | None:
+    """Return the payload, or the home's sketch if the update is unreadable.
+
+    Without a sketch, wait for holders that are down. Return None if the update is malformed or lost for good.
+    """
     while True:
         try:
             update = await fetch_update(session, round_number, session.home.name, retries=False)
-            return update if _matches_spec(session, update.payload) else None
+            return update.payload if _matches_spec(session, update.payload) else None
         except InvalidBlobError:
             return None
         except RefusedError as error:
+            if error.code == "erased" and (sketch := _read_sketch(session, fingerprint)):
+                return sketch
             round_id = session.ledger.get_round_id(round_number)
             message = f"cannot compare the update with that of round {round_id}, which had the same parent"
             raise RefusedError(f"{message}: {error}", error.code) from error
         except (IntegrityError, UnavailableError) as error:
+            if sketch := _read_sketch(session, fingerprint):
+                return sketch
             head, entry = await locate_blob(session.ledger, round_number, session.home.name)
             if await is_blob_lost(session.pool, head.config, entry.blob, entry.holders):
                 return None
@@ -170,8 +191,8 @@ async def _fetch_earlier_update(session: Session, round_number: int) -> Update |
 
 
 def record_sketch(session: Session, update: NewUpdate) -> None:
-    """Keep what `check_near_copies` needs of `update` if a proposal erases it."""
-    if session.genesis.allows_erasure and _matches_spec(session, update.payload):
+    """Keep what `check_near_copies` needs of `update` while it is unreadable, or once it is erased."""
+    if _matches_spec(session, update.payload):
         from fedvault.client.sketches import compute_sketch
 
         sketch = compute_sketch(_get_update_elements(session, update.payload))
@@ -180,29 +201,23 @@ def record_sketch(session: Session, update: NewUpdate) -> None:
 
 async def _measure_distances(
     session: Session,
-    round_number: int,
-    fingerprint: bytes,
+    earlier: memoryview | Sketch | None,
     elements: "Elements",
     read_parent: Callable[[], Awaitable[CertifiedModel]],
 ) -> tuple[float, float] | None:
-    """Return the distances of the member's update of that round from `elements` and from its parent."""
-    from fedvault.client.sketches import SKETCH_BYTES, compute_sketch, estimate_distance
+    """Return the distances of the member's `earlier` update from `elements` and from its parent."""
+    from fedvault.client.sketches import compute_sketch, estimate_distance
 
-    sketch = b""
-    try:
-        if (update := await _fetch_earlier_update(session, round_number)) is None:
-            return None
-    except RefusedError as error:
-        sketch = TrainingLog(session.home).read_sketch(fingerprint) or b""
-        if error.code != "erased" or len(sketch) != SKETCH_BYTES:
-            raise
+    if earlier is None:
+        return None
     parent = session.model_layout.get_elements((await read_parent()).payload)
-    if sketch:
-        first, second = (estimate_distance(sketch, compute_sketch(item)) for item in (elements, parent))
+    if isinstance(earlier, Sketch):
+        first, second = (
+            estimate_distance(earlier.content, compute_sketch(item)) for item in (elements, parent)
+        )
         return first, second
-    assert update
-    earlier = _get_update_elements(session, update.payload)
-    return _compute_distance(earlier, elements), _compute_distance(parent, earlier)
+    earlier_elements = _get_update_elements(session, earlier)
+    return _compute_distance(earlier_elements, elements), _compute_distance(parent, earlier_elements)
 
 
 def _refuse_near_copy(distances: tuple[float, float] | None, round_id: RoundId, *, is_current: bool) -> None:
@@ -216,8 +231,8 @@ def _refuse_near_copy(distances: tuple[float, float] | None, round_id: RoundId, 
         )
 
 
-async def _fetch_reserved_update(session: Session, head: Head) -> NewUpdate | None:
-    """Return the update that the home is submitting to the open round, unless it is lost for good."""
+async def _fetch_reserved_update(session: Session, head: Head) -> memoryview | Sketch | None:
+    """Like `_fetch_earlier_update`, for the update that the home is submitting to the open round."""
     current = head.state.round
     if current.phase != "open" or current.find_update(session.home.name):
         return None
@@ -226,13 +241,16 @@ async def _fetch_reserved_update(session: Session, head: Head) -> NewUpdate | No
         return None
     while True:
         try:
-            return await fetch_interrupted_update(session, stored)
+            payload = (await fetch_interrupted_update(session, stored)).payload
+            return payload if _matches_spec(session, payload) else None
         except InvalidBlobError:
             return None
         except (IntegrityError, UnavailableError) as error:
             head = await session.ledger.read_barrier()
             if await is_blob_lost(session.pool, head.config, stored.statement.blob, stored.holders):
                 return None
+            if sketch := _read_sketch(session, reservation.fingerprint):
+                return sketch
             set_stage(f"waiting to compare the update with an earlier one: {error}", "unavailable")
             await asyncio.sleep(READ_RETRY_SECONDS)
 
@@ -241,11 +259,9 @@ async def _check_reserved_update(
     session: Session, head: Head, elements: "Elements", read_parent: Callable[[], Awaitable[CertifiedModel]]
 ) -> None:
     """Compare `elements` with the home's update for the session's task that has no certificate yet."""
-    if (update := await _fetch_reserved_update(session, head)) and _matches_spec(session, update.payload):
-        parent = session.model_layout.get_elements((await read_parent()).payload)
-        reserved = _get_update_elements(session, update.payload)
-        distances = _compute_distance(reserved, elements), _compute_distance(parent, reserved)
-        _refuse_near_copy(distances, head.state.round.round_id, is_current=True)
+    reserved = await _fetch_reserved_update(session, head)
+    distances = await _measure_distances(session, reserved, elements, read_parent)
+    _refuse_near_copy(distances, head.state.round.round_id, is_current=True)
 
 
 async def _check_distances(
@@ -257,7 +273,8 @@ async def _check_distances(
 ) -> None:
     """Compare `elements` with the member's disclosed updates from that model of the session's task."""
     async for number, fingerprint in _iterate_disclosed_rounds(session, head, parent_round):
-        distances = await _measure_distances(session, number, fingerprint, elements, read_parent)
+        earlier = await _fetch_earlier_update(session, number, fingerprint)
+        distances = await _measure_distances(session, earlier, elements, read_parent)
         round_id = session.ledger.get_round_id(number)
         _refuse_near_copy(distances, round_id, is_current=number == head.state.round.number)
 

@@ -1,4 +1,4 @@
-"""A small linear sketch of an update, which still shows a near copy after the update is erased."""
+"""A small linear sketch of an update, which still shows a near copy if the update is unreadable or erased."""
 
 import math
 from typing import TYPE_CHECKING
