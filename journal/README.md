@@ -597,3 +597,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1100](1100-audit-omitted-the-exclusion-that-ended-a-round.md) | The audit omitted the exclusion that ended a round | Holds |
 | [1101](1101-copies-of-updates-of-release-0-2.md) | Exact copies of updates of release 0.2 were accepted | Holds |
 | [1102](1102-history-checker-and-aborted-rounds.md) | The history checker knew too few ends of a round | Holds |
+| [1103](1103-near-copy-check-waited-for-holders.md) | The near-copy check waited for holders that were down | Holds |
