@@ -54,9 +54,12 @@ async def _send_conflicting_update(submission: Submission, entry: UpdateEntry) -
                 await signed.certify()
     certified = (await ledger.get_record(entry.ledger_index)).record
     assert isinstance(certified, UpdateRecord)
-    # A certificate under version 1 yields no evidence.
-    with suppress(RefusedError, InvalidInputError):
+    try:
         await ledger.submit_record(EvidenceRecord(certified.signed, signed.sign_request(())))
+    except (RefusedError, InvalidInputError) as error:
+        # A certificate under version 1 yields no evidence. A member that is suspended meanwhile commits none.
+        if error.code == "unauthorized":
+            raise
 
 
 async def _find_unchecked_round(session: Session, update: NewUpdate) -> tuple[Head, int]:
