@@ -584,6 +584,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1057](1057-early-reinstatement.md) | No update was saved while returned nodes waited for their reinstatement | Holds |
 | [1070](1070-second-reading-after-the-last-fixes.md) | A second reading of the tests after the last fixes | Holds |
 | [1071](1071-exclusions-during-a-slow-restart.md) | Exclusions while the store was still restarting | Holds |
+| [1072](1072-a-conflict-without-evidence.md) | A conflict without evidence | Holds |
 | [1080](1080-quantized-conv1d.md) | An unchanged GPT-2 base in 4 or 8 bits was refused | Holds |
 | [1081](1081-parent-trained-in-place.md) | A 16-bit update that was trained in place was refused as untrained | Holds |
 | [1082](1082-near-copies-at-a-retry.md) | One home still saved near copies in two tasks | Holds |
