@@ -2,7 +2,7 @@
 
 Revises [880](880-second-reading-against-release-0-2.md).
 
-A model that wrote none of the changes read every hunk of `tests/`, `docs/limits.md` and `docs/promises.md` from e688468 to 2fcbe6e. Its own repairs, in the first table, have had no second reader.
+A model that wrote none of the changes read every hunk of `tests/`, `docs/limits.md` and `docs/promises.md` from e688468 to 9014770. Its own repairs, in the first table, have had no second reader.
 
 ## Repaired
 
@@ -27,6 +27,7 @@ A model that wrote none of the changes read every hunk of `tests/`, `docs/limits
 | The round simulator's checker | It accepts an exclusion after the decision | Only of an input that is lost for good, after its own 300 s, and if the round ends. A second decision still fails |
 | Newcomers that complete a quorum | Two tests now assert a refusal, or admit one newcomer | The commands refuse those proposals. The ledger does not |
 | A revoked update of 0.1 with `skip_checks` | The test expects the client's refusal, not the ledger's | A modified client still passes, as it does with one changed bit |
+| The history checker | It accepts a round that a proposal or an exclusion ends without a manifest | Only with a cause that it checks by its own rule and its own 300 s |
 | Promises | They name `min_weight_share`, paused and withheld tasks, and claims | Each describes a designed rule ([1020](1020-contradictions-between-the-documents.md)), and none covers a bug |
 
 The other changes are as strict or stricter. Every other deleted expected failure has a passing test, or a narrower expected failure. The tests of stale receipts now restore a backup, and new cases have the empty disks.
@@ -50,4 +51,5 @@ The other changes are as strict or stricter. Every other deleted expected failur
 ## Timing
 
 The new cluster tests that looked sensitive to load ran 5 to 12 times each, and the new tests with sockets, forks or timers 48 times, in up to 9 concurrent processes on 3 cores. None failed.
-The two races above were found by reading. The new tests that need PyTorch were only read; their weights have a seed.
+The two races above were found by reading. The history with a lying member failed in one of four runs, for a [bug of the client](1072-a-conflict-without-evidence.md).
+The new tests that need PyTorch have a seed, and were read but not repeated. Nor were those of the home's sketches.
