@@ -12,3 +12,6 @@
 **Test.** `test_documented_backup_restores_the_keys_and_no_outdated_file` runs them.
 
 **Cost.** Two archives. If every validator has moved, a restored home needs a bootstrap address.
+
+**A correction.** The first form of these commands omitted the home's `keys/` if that variable was set, as a model that tested them noticed, and broke `test_backup.py`. The home's
+archive has its `keys/` again (`test_backup_has_the_keys_of_the_home_and_of_the_key_directory`).

@@ -17,6 +17,23 @@ SERVER_KEYS = ["validator", "storage-0", "storage-1", "aggregator", "aggregator-
 ROTATED_KEYS = ["submit", "client", "decryption", *SERVER_KEYS]
 
 
+def read_commands():
+    """Return the manual's shell commands for a backup, and those for a restore."""
+    lines = re.findall(r"^.*tar -C .+$", (DOCS / "security.md").read_text(), re.MULTILINE)
+    return ["\n".join(["set -e", *(line for line in lines if option in line)]) for option in ("-czf", "-xzf")]
+
+
+def test_backup_has_the_keys_of_the_home_and_of_the_key_directory(tmp_path):
+    names = "home/keys/admin.key", "secrets/validator.key"
+    for name in names:
+        (path := tmp_path / "old" / name).parent.mkdir(parents=True)
+        path.write_text(name)
+    for command, root in zip(read_commands(), ("old", "new"), strict=True):
+        variables = {"FEDVAULT_HOME": f"{root}/home", "FEDVAULT_KEY_DIRECTORY": f"{root}/secrets"}
+        subprocess.run(command, shell=True, check=True, cwd=tmp_path, env=os.environ | variables)
+    assert tuple((tmp_path / "new" / name).read_text() for name in names) == names
+
+
 def test_doctor_tells_a_backup_without_a_genesis_to_copy_one(tmp_path):
     run_cli("found", "auditor", "--home", tmp_path, "--name", "office")
     findings = run_cli("doctor", "--home", tmp_path, "--json", expected_status=1).json["findings"]
@@ -28,9 +45,7 @@ def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
     home, names = cluster.get_home(MEMBER), cluster.list_names(member=MEMBER)
     (tmp_path / "passphrase").write_text("correct horse")
     monkeypatch.setenv(PASSPHRASE_FILE_VARIABLE, str(tmp_path / "passphrase"))
-    backup_command, restore_command = re.findall(
-        r"^.*tar -C .+$", (DOCS / "security.md").read_text(), re.MULTILINE
-    )
+    backup_command, restore_command = read_commands()
 
     def run_shell(command):
         subprocess.run(
@@ -62,6 +77,7 @@ def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
     (tmp_path / "key-volume").rename(home / "keys")
     home.rename(tmp_path / "lost")
     run_shell(restore_command)
+    assert (tmp_path / "lost" / "cache").exists() and not (home / "cache").exists()
     # The validator and one storage node get their old disks, and the others empty ones.
     for name in (f"{MEMBER}-validator", f"{MEMBER}-storage-0"):
         shutil.copytree(tmp_path / name, cluster.get_data_directory(name), dirs_exist_ok=True)

@@ -57,8 +57,8 @@ async def check_validator_quorum(ledger: LedgerClient, head: Head, changes: Sequ
     reasons = [f"this proposal would halt the ledger: it needs {quorum} of {len(names)} validators"]
     if silent:
         reasons.append(
-            f"Those of {', '.join(silent)} are down or recovering; start them, or remove their validator "
-            "role in the same proposal"
+            f"Those of {', '.join(silent)} are down, recovering or unreachable from this machine; start "
+            "them, use a machine that reaches them, or remove their validator role in the same proposal"
         )
     if added := [name for name in names if name not in current]:
         reasons.append(

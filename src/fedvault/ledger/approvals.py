@@ -73,20 +73,24 @@ def _map_tasks_with_suspended_trainers(
 ) -> dict[str, Collection[str]]:
     """Return the participants, with the suspended ones, of each task that `changes` give a new reader.
 
-    Otherwise the validators could choose who is asked. A plain reinstatement is no new reader here, so that
-    the suspension of many trainers can always be undone.
+    Otherwise the validators could choose who is asked, or change a trainer while they suspend it. A plain
+    reinstatement is no new reader here, so that the suspension of many trainers can always be undone.
     """
-    if config.version < 3 or (reinstated := _reinstate_trainers(config)) is config:
+    if config.version < 3:
         return {}
     try:
-        result = _reinstate_trainers(apply_changes(config, config, changes))
+        result = apply_changes(config, config, changes)
     except FedvaultError:
         return {}
+    before, after = _reinstate_trainers(config), _reinstate_trainers(result)
     return {
-        item.task.name: item.trainers
-        for item in reinstated.list_tasks()
-        if item.trainers.keys() != config.for_task(item.task.name).trainers.keys()
-        and _has_new_reader(item, result.for_task(item.task.name))
+        name: before.for_task(name).trainers
+        for name in config.task_names
+        if any(
+            reinstated.for_task(name).trainers.keys() != actual.for_task(name).trainers.keys()
+            for reinstated, actual in ((before, config), (after, result))
+        )
+        and _has_new_reader(before.for_task(name), after.for_task(name))
     }
 
 

@@ -9,6 +9,7 @@ from fedvault.formats.governance import (
     ApproveAuditors,
     ReplaceAggregators,
     SetParameters,
+    SetRoles,
     SetState,
     SetTaskState,
 )
@@ -85,3 +86,20 @@ def test_validators_alone_open_no_finished_task_of_suspended_trainers():
     scenario.commit_changes(*set_states("active", [7, 8, 9]))
     scenario.approve(proposal, 7, 8)
     assert not scenario.state.proposals
+
+
+def test_suspension_in_the_same_proposal_hides_no_new_reader():
+    scenario = Scenario()
+    trainers = (
+        replace(create_member(index, node_count=0), validator=None, roles=("trainer",))
+        for index in TRAINER_INDEXES
+    )
+    scenario.commit_changes(
+        *map(AddMember, trainers), ReplaceAggregators(None), SetParameters(aggregator_threshold=3)
+    )
+    changes = SetRoles("member-07", ("storage",), ()), *set_states("suspended"), SetParameters(min_updates=5)
+    scenario.commit(proposal := scenario.create_proposal(*changes))
+    scenario.approve(proposal, *range(1, 5))
+    assert "storage" not in scenario.config.members_by_name["member-07"].roles
+    scenario.approve(proposal, *range(5, 9))
+    assert "storage" in scenario.config.members_by_name["member-07"].roles
