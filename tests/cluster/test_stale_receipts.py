@@ -9,14 +9,27 @@ import pytest
 
 from fedvault import Client, UnavailableError
 from fedvault.formats.blobs import list_holders
+from fedvault.formats.encoding import Tag
+from fedvault.formats.repair import EmptyStartRecord
 from fedvault.formats.round_records import ModelRecord
+from fedvault.ledger.budgets import EMPTY_STARTS
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.tasks import wait_uninterrupted
+from fedvault.services.owner_marker import MARKER_NAME
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.faulty_servers import count_faults, record_fault, run_faulty, wrap_method
 from tests.support.interrupted_submissions import CrashError
-from tests.support.storage import get_shard_root, list_shard_copies, locate_shards, restore_empty_backups
+from tests.support.storage import (
+    get_gauge,
+    get_owner,
+    get_shard_root,
+    list_shard_copies,
+    list_shard_files,
+    load_key,
+    locate_shards,
+    restore_empty_backups,
+)
 
 MEMBER = "member-00"
 SHARD_COUNT = 6
@@ -120,3 +133,46 @@ def test_holders_pull_the_lost_shards_of_a_model_again(cluster, tmp_path, lose_s
         wait_until(lambda: cluster.get_client().get_round().round_number == 2)
         # Unlike `wait_for_model`, this reads from the holders.
         assert len(cluster.get_client().get_model(1, timeout=TIMEOUT).manifest.inputs) == 4
+
+
+def count_empty_starts(cluster, name):
+    client = cluster.get_client()
+    head = client.run(client.session.ledger.read_barrier(), TIMEOUT)
+    return next(node.empty_start_count for node in head.config.nodes.values() if node.name == name)
+
+
+def test_node_that_starts_with_shards_but_no_marker_voids_its_receipts(cluster):
+    """A node leaves such a directory if its disk is emptied while it runs."""
+    name = locate_shards(cluster, 0)[0]
+    cluster.kill(name)
+    assert list_shard_files(cluster, name)
+    (cluster.get_data_directory(name) / MARKER_NAME).unlink()
+    cluster.start(name)
+    assert count_empty_starts(cluster, name) == 1
+    cluster.restart(name)
+    assert count_empty_starts(cluster, name) == 1
+
+
+def test_running_node_voids_its_receipts_when_its_marker_disappears(cluster):
+    name = locate_shards(cluster, 0)[0]
+    (cluster.get_data_directory(name) / MARKER_NAME).unlink()
+    wait_until(lambda: count_empty_starts(cluster, name) == 1)
+
+
+def test_node_without_empty_starts_restores_its_shards_and_takes_no_new_ones(cluster):
+    name, client = locate_shards(cluster, 0)[0], cluster.get_client()
+    node_id = next(node.node_id for node in cluster.genesis.config.nodes.values() if node.name == name)
+    key = load_key(cluster, get_owner(name), name.removeprefix(f"{get_owner(name)}-"))
+    expected_files = list_shard_files(cluster, name)
+    cluster.wipe(name)
+    for sequence in range(EMPTY_STARTS.capacity):
+        signature = key.sign(Tag.EMPTY_START, cluster.genesis.consortium_id, (node_id, sequence))
+        client.run(
+            client.session.ledger.submit_record(EmptyStartRecord(node_id, sequence, signature)), TIMEOUT
+        )
+    cluster.start(name)
+    wait_until(lambda: list_shard_files(cluster, name) == expected_files)
+    assert get_gauge(cluster, name, "has_stale_receipts") == 1
+    assert not (cluster.get_data_directory(name) / MARKER_NAME).exists()
+    cluster.run_round()
+    assert not any(name in locate_shards(cluster, 1, member) for member in ("", *cluster.members))

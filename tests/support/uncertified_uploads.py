@@ -59,11 +59,11 @@ class UncertifiedUploads:
         self.files.write(image, 0)
         return ShardKey.from_blob(blob, 0, 0)
 
-    def erase_update(self):
-        """Return the node, restarted after it has applied the erasure and two further rounds."""
+    def erase_update(self, later_round_count=2):
+        """Return the node, restarted after it has applied the erasure and `later_round_count` rounds."""
         statement, database = self._statements[0], AssignmentDatabase(":memory:")
         commit_changes(self._consortium, self._ledger, EraseUpdate(statement.blob, statement.fingerprint))
-        for _ in range(2):
+        for _ in range(later_round_count):
             self._end_round(self._consortium.create_update(self._ledger.head, "member-01").signed.statement)
         arguments = self._genesis, f"{SENDER}-storage-0", database, self.files.get_size
         LedgerReplica(*arguments).apply_blocks(list_committed_blocks(self._ledger, 1))

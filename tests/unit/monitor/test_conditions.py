@@ -181,3 +181,10 @@ def test_one_auditor_does_not_hide_the_lag_of_another(results, is_suspended, is_
         situation.commit_changes(SetState("auditor-1", "suspended"))
     subjects = [subject for condition, subject in list_problems(situation) if condition == "audit_lagging"]
     assert subjects == ["default/auditor-1"] * is_lagging
+
+
+def test_node_that_cannot_void_its_receipts_is_reported_with_the_cause():
+    situation, name = Situation(), f"{VIEWER}-storage-0"
+    situation.probes[name] = {"gauges": {"has_stale_receipts": 1}}
+    (problem,) = assess_observation(situation.observe()).problems
+    assert problem.message.startswith(f"{name} takes no new shards: the ledger refuses to void")

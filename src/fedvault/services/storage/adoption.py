@@ -14,13 +14,12 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedvault.errors import InvalidInputError
-from fedvault.formats.encoding import Tag
-from fedvault.formats.repair import EmptyStartRecord
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.owner_marker import DirectoryOwner, ForeignDirectoryError, write_marker
 from fedvault.services.storage.assignments import FIRST_POSITION
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey
+from fedvault.services.storage.stale_receipts import void_receipts
 
 SAMPLE_SIZE = 32
 # A node that has all of its own shards may have a few of one other node's too, from hedged uploads.
@@ -80,23 +79,18 @@ async def _check_files(node: NodeContext, keys: list[ShardKey]) -> None:
             raise ForeignDirectoryError(node.files.directory.parent, description)
 
 
-async def _void_receipts(node: NodeContext) -> None:
-    """No repair covers a shard before its certificate, so an earlier disk's receipts must not commit."""
-    if node.replica.config.version > 2:
-        value = node.node_id, node.replica.config.nodes[node.node_id].empty_start_count
-        signature = node.key.sign(Tag.EMPTY_START, node.consortium_id, value)
-        proof = await node.ledger.submit_record(EmptyStartRecord(*value, signature))
-        await node.follower.wait_for_height(proof.header.height, None)
-
-
 async def adopt_directory(node: NodeContext, owner: DirectoryOwner) -> None:
-    """Write the marker, or raise ForeignDirectoryError. The replica must have caught up."""
+    """Void the receipts and write the marker, or raise ForeignDirectoryError.
+
+    The replica must have caught up. Shard files do not prove that the directory is intact: a node whose disk
+    is emptied while it runs restores shards into it.
+    """
+    path = node.files.directory.parent
     if keys := await asyncio.to_thread(node.files.list_keys):
         await _check_files(node, random.sample(keys, min(len(keys), SAMPLE_SIZE)))
-    else:
-        await _void_receipts(node)
-        if shard_count := node.database.get_totals().assigned_count:
-            path = node.files.directory.parent
-            logger.error("%s has none of its %d shards; check that its disk is mounted", path, shard_count)
-            node.database.put_property(DATA_LOSS_PROPERTY, time.time())
-    write_marker(node.files.directory.parent, owner)
+    elif shard_count := node.database.get_totals().assigned_count:
+        logger.error("%s has none of its %d shards; check that its disk is mounted", path, shard_count)
+        node.database.put_property(DATA_LOSS_PROPERTY, time.time())
+    await void_receipts(node)
+    if not node.has_stale_receipts:
+        write_marker(path, owner)

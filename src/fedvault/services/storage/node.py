@@ -10,7 +10,7 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 
-from fedvault.errors import DurabilityError
+from fedvault.errors import DurabilityError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
 from fedvault.formats.requests import BlobQuery
@@ -92,6 +92,8 @@ class NodeContext:
         self._min_clock_offset = -math.inf
         # Whether the validators have declared this node lost, and its probes find no room for a blob.
         self.is_needed_for_blobs = False
+        # Whether the ledger has refused to void the receipts of an earlier disk.
+        self.has_stale_receipts = False
 
     @property
     def node_id(self) -> int:
@@ -153,6 +155,9 @@ class NodeContext:
         return None
 
     def sign_receipt(self, claim: ReceiptClaim) -> Receipt:
+        """Raise UnavailableError while another loss of the disk could not void the receipt."""
+        if self.has_stale_receipts:
+            raise UnavailableError("the node signs no receipt until the ledger voids its earlier ones")
         value = claim.build_signed_value(self.replica.config.nodes[self.node_id].empty_start_count)
         return Receipt(self.node_id, self.key.sign(Tag.RECEIPT, self.consortium_id, value))
 

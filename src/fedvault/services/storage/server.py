@@ -188,6 +188,8 @@ class StorageServer:
             "repair_bytes_per_second": self._repairer.jobs.get_rate(),
             **{f"{name}_total": count for name, count in node.counters.items()},
         }
+        if node.has_stale_receipts:
+            gauges["has_stale_receipts"] = 1
         if data_loss_time := node.database.get_property(DATA_LOSS_PROPERTY):
             gauges["seconds_since_data_loss"] = time.time() - decode(data_loss_time, float)
         return Status(

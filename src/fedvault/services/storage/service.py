@@ -27,6 +27,7 @@ from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.replica import ForeignDatabaseError, LedgerReplica
 from fedvault.services.storage.server import FAILURE_PAUSE_SECONDS, StorageServer, repeat_step
 from fedvault.services.storage.shard_files import ShardFiles
+from fedvault.services.storage.stale_receipts import MarkerWatcher
 
 DATABASE_FILE_NAME = "assignments.sqlite"
 DATABASE_RETRY_SECONDS = 5.0
@@ -116,6 +117,7 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
             logger.info("ready at height %d", node.replica.header.height)
             storage_server.start_serving()
             node.start_task(repeat_step(recover_from_full_disk))
+            node.start_task(repeat_step(MarkerWatcher(node, options.directory_owner).watch_marker))
             await identity.wait_for_endpoint_change()
 
     node.follower.listeners.append(lambda blocks: identity.notify_commit())
