@@ -600,3 +600,6 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1101](1101-copies-of-updates-of-release-0-2.md) | Exact copies of updates of release 0.2 were accepted | Holds |
 | [1102](1102-history-checker-and-aborted-rounds.md) | The history checker knew too few ends of a round | Holds |
 | [1103](1103-near-copy-check-waited-for-holders.md) | The near-copy check waited for holders that were down | Holds |
+| [1120](1120-disk-emptied-under-a-running-node.md) | A disk that was emptied under a running node kept its receipts | Holds |
+| [1121](1121-exhausted-empty-starts.md) | A node's 17th empty start left it recovering | Holds |
+| [1122](1122-erasure-during-an-open-round.md) | An erasure leaves an interrupted upload until its round ends | Holds |
