@@ -103,8 +103,11 @@ def test_servers_that_cannot_write_any_file_give_no_certificate(current, role, c
     check_retry(current)
 
 
-def test_client_that_cannot_record_the_fingerprint_signs_nothing(current, monkeypatch):
-    def fail_link(*arguments):
+@pytest.mark.parametrize("failing_directory", ["/", "/signed/"])
+def test_client_that_cannot_record_the_fingerprint_signs_nothing(current, monkeypatch, failing_directory):
+    def fail_link(source, target, link=os.link):
+        if failing_directory not in str(target):
+            return link(source, target)
         raise OSError(errno.ENOSPC, "No space left on device")
 
     with monkeypatch.context() as patch, pytest.raises(InvalidInputError, match="was not submitted"):

@@ -95,7 +95,7 @@ async def confirm_saved(
     with suppress(RefusedError, InvalidInputError):
         session.check_client_key()
         pool = session.pool
-    set_stage(f"waiting for the holders to confirm the shards of {describe_blob(blob.header)}")
+    set_stage("waiting for the holders to confirm the shards of the certified update")
     while True:
         if head:
             holders = await _fetch_holders(session, head, update, statement)

@@ -94,7 +94,9 @@ class TrainingLog:
             with suppress(FileExistsError):
                 write_file(path, sketch, mode=0o600, overwrite=False)
         except (OSError, DurabilityError) as error:
-            raise InvalidInputError(f"cannot write {path}, so nothing was signed: {error}") from error
+            raise InvalidInputError(
+                f"cannot write {path}, so the update was not submitted: {error}"
+            ) from error
 
     def read_sketch(self, fingerprint: bytes) -> bytes | None:
         with suppress(OSError):
