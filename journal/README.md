@@ -570,6 +570,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1025](1025-a-servers-home-creates-no-first-log.md) | A server's own home creates no first vote log | Holds |
 | [1026](1026-a-suspension-that-hid-a-new-reader.md) | A suspension in the same proposal hid a new reader | Holds |
 | [1027](1027-checks-after-the-second-fixes.md) | Checks after the fixes of entries 900 to 1122 | Holds |
+| [1028](1028-a-lagging-validators-refusal.md) | A lagging validator's refusal was final for `list_records` | Holds |
 | [1030](1030-newcomers-without-a-vote-log.md) | A newcomer without a vote log halted the ledger | Holds |
 | [1031](1031-returning-validator-discards-its-log.md) | A returning validator discarded the log that it had reported | Holds |
 | [1032](1032-no-quorum-for-a-refused-home.md) | A refused home reported that a healthy ledger had no quorum | Holds |

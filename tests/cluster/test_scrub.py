@@ -41,11 +41,13 @@ def wait_for_files(cluster, expected):
 
 @pytest.fixture
 def store(cluster):
-    while len(list_shard_files(cluster, NODE)) < 6:
+    while True:
+        wait_for_full_redundancy(cluster)
+        # The node deletes the spare copies of slow uploads, so only the files that remain count.
+        wait_until(lambda: get_gauge(cluster, NODE, "unassigned_shard_count") == 0)
+        if len(list_shard_files(cluster, NODE)) >= 6:
+            return cluster
         cluster.run_round()
-    wait_for_full_redundancy(cluster)
-    wait_until(lambda: get_gauge(cluster, NODE, "unassigned_shard_count") == 0)
-    return cluster
 
 
 def test_scrub_command_repairs_every_kind_of_damage(store):

@@ -7,6 +7,7 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from statistics import median
+from typing import Any
 
 from fedvault.audit.record_descriptions import EXECUTION_REMARK, describe_record
 from fedvault.client import results
@@ -28,6 +29,7 @@ from fedvault.formats.round_records import ModelRecord, TimedCloseRecord
 from fedvault.formats.state import EvidenceEntry, RevocationEntry, RevocationLink, RoundState, State
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.proofs import Verifier
+from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL
 from fedvault.ledger.retractions import (
     find_erasures,
     find_revoked_index,
@@ -199,7 +201,17 @@ async def _iterate_own_blocks(
     The validator may be epochs behind, so it gets its own verifier.
     """
     verifier = Verifier(ledger.genesis)
-    call = partial(ledger.validators.pool.call, endpoint, timeout=REPLY_TIMEOUT_SECONDS)
+
+    async def call(request: object, response_type: Any) -> Any:
+        try:
+            return await ledger.validators.pool.call(
+                endpoint, request, response_type, timeout=REPLY_TIMEOUT_SECONDS
+            )
+        except RefusedError as error:
+            if UNCONFIRMED_REFUSAL in str(error):
+                raise UnavailableError(str(error)) from error
+            raise
+
     proof = await fetch_verified(
         verifier,
         lambda: call(requests.GetRecord(first_index, verifier.epoch), RecordProof | None),
