@@ -29,7 +29,7 @@ All have `--deadline-seconds 4 --phase-seconds 180 --seconds 180 --second-task`.
 | 0f7174a | 31514 | 40, 4 | 30 kB in bursts every 30 s, audit watch, in memory | 12, at the lowest priority | Passed in 1,184 s. It precedes these fixes |
 | 1b18e70 | 41002 | 7, 1 | 60 MB, continuous; half of the nodes and all validators in memory | 8 | Passed in 1,077 s |
 | 1b18e70 | 70202 | 7, 1 | Lifecycle, audit watch | 8 | **Failed** `errors` once: [1028](1028-a-lagging-validators-refusal.md). Not repeated |
-| 1b18e70 | 70201 | 7, 1 | Members aggregate, erasure, power loss, audit watch | 8 | No verdict when this was written: one of its final exports had run for 150 s |
+| 1b18e70 | 70201 | 7, 1 | Members aggregate, erasure, power loss, audit watch | 8 | Ended without a verdict: the checker's wrapper of `erase_file` lacked a new option, and crashed the nodes at an erasure. The wrapper is corrected |
 
 Seed 43003 was not repeated.
 

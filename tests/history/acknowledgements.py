@@ -61,9 +61,11 @@ def record_acknowledgements(role, *unsynced_roles):
         _append_line("shard", key.file_name, encode(claim.blob).hex())
         return original(node, claim)
 
-    def delete_shard(original, files, key):
-        _append_line("shard", key.file_name)
-        return original(files, key)
+    def delete_shard(original, files, key, **options):
+        # Erasing a copy in the trash does not release the shard of the same name.
+        if not options.get("is_in_trash"):
+            _append_line("shard", key.file_name)
+        return original(files, key, **options)
 
     for name in ("move_to_trash", "erase_file"):
         wrap_method(ShardFiles, name)(delete_shard)
