@@ -10,6 +10,7 @@ from tests.cluster.governance_support import approve_proposal, execute_proposal,
 from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.support.faulty_rounds import ControlledRound
+from tests.support.interrupted_submissions import submit_until_reserved
 from tests.support.storage import (
     get_shard_root,
     get_storage_status,
@@ -139,3 +140,38 @@ def test_update_of_a_finished_task_is_erased(cluster):
     wait_until(lambda: not list_shard_copies(cluster, root))
     with pytest.raises(RefusedError, match="has erased"):
         client.get_update(1, SENDER)
+
+
+def test_erasure_reaches_an_upload_of_the_open_round_also_on_nodes_that_have_lost_their_database(
+    create_cluster,
+):
+    cluster = create_cluster(allow_erasure=True)
+    first, names = ControlledRound(cluster), cluster.list_names("storage")
+    first.submit_updates([SENDER])
+    execute_proposal(cluster, "--rollback", first.parent.round_number)
+
+    def list_uploads():
+        paths = (path for name in names for path in cluster.get_data_directory(name).rglob("*.shard"))
+        return {path for path in paths if path.name.startswith(f"{first.number + 1}-")}
+
+    submit_until_reserved(cluster, "member-02", first.updates["member-02"], None, first.parent)
+    other_uploads = list_uploads()
+    submit_until_reserved(cluster, SENDER, first.updates[SENDER], None, first.parent)
+    erased_uploads = list_uploads() - other_uploads
+    assert len(erased_uploads) >= cluster.genesis.config.storage.code.shard_count
+    holders = [
+        name
+        for name in names
+        if any(cluster.get_data_directory(name) in path.parents for path in erased_uploads)
+    ]
+    cluster.kill(*holders[:2])
+    for name in holders[:2]:
+        for path in cluster.get_data_directory(name).glob("assignments.sqlite*"):
+            path.unlink()
+    cluster.start(*holders[:2])
+
+    execute_proposal(cluster, "--erase", first.number, SENDER)
+    wait_until(lambda: not any(path.exists() for path in erased_uploads))
+    assert {path.name for path in erased_uploads}.isdisjoint(path.name for path in list_uploads())
+    assert all(path.exists() for path in other_uploads)
+    assert read_head(cluster).state.round.number == first.number + 1

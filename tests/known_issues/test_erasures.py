@@ -9,7 +9,8 @@ from tests.support.uncertified_uploads import SENDER, UncertifiedUploads, erase_
 
 
 @known_issue
-def test_erasure_reaches_an_uncertified_upload_on_a_node_that_has_lost_its_database(tmp_path):
+def test_erasure_reaches_an_upload_of_version_2_on_a_node_that_has_lost_its_database(tmp_path):
+    """A file from before the ledger's upgrade has no fingerprint."""
     scenario = UncertifiedUploads(tmp_path)
     recorded, found = (scenario.write_shard(3, SENDER, variant) for variant in range(2))
     node = scenario.erase_update()
@@ -20,17 +21,3 @@ def test_erasure_reaches_an_uncertified_upload_on_a_node_that_has_lost_its_datab
     assert scenario.files.get_size(recorded) is None and not scenario.files.list_trash_keys()
     if scenario.files.get_size(found) is not None:
         raise KnownIssueError("the node keeps the file whose upload its database does not record")
-
-
-@known_issue
-def test_erasure_reaches_an_uncertified_upload_of_the_open_round(tmp_path):
-    scenario = UncertifiedUploads(tmp_path)
-    ended_key, open_key = (scenario.write_shard(round_number, SENDER) for round_number in (3, 4))
-    node = scenario.erase_update(later_round_count=0)
-    for key in (ended_key, open_key):
-        node.database.add_unassigned(key, 1, SENDER, 0)
-    asyncio.run(Collector(node).collect_garbage())
-    erase_uploads(UploadEraser(node))
-    assert scenario.files.get_size(ended_key) is None and not scenario.files.list_trash_keys()
-    if scenario.files.get_size(open_key) is not None:
-        raise KnownIssueError("the node keeps the upload until its round ends")

@@ -11,11 +11,11 @@ class CrashError(Exception):
     """Stands for the end of the process."""
 
 
-def submit_until_reserved(cluster, member, update, round_number=1):
+def submit_until_reserved(cluster, member, update, round_number=1, parent=None):
     """Fail to submit `update`, after its upload and after a quorum has reserved the round for it."""
     client = cluster.get_client(member)
     with (
         mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError),
         pytest.raises(CrashError),
     ):
-        client.submit_update(update, round_number, timeout=TIMEOUT)
+        client.submit_update(update, round_number, parent=parent, timeout=TIMEOUT)

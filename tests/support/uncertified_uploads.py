@@ -44,17 +44,26 @@ class UncertifiedUploads:
                 statement = consortium.create_update(ledger.head, "member-01").signed.statement
             self._end_round(statement)
 
+    @property
+    def fingerprints(self):
+        """Those of SENDER's updates in rounds 1 and 2."""
+        return [statement.fingerprint for statement in self._statements]
+
+    def sign_upload(self, fingerprint):
+        """Return SENDER's authorization of an upload for the open round."""
+        return self._consortium.create_update(self._ledger.head, SENDER, fingerprint=fingerprint).signed
+
     def _end_round(self, statement):
         consortium, ledger = self._consortium, self._ledger
         update = consortium.create_update_record(ledger.head, statement)
         consortium.commit(ledger, update, consortium.create_close(ledger.head))
         consortium.commit(ledger, consortium.create_model(ledger.head))
 
-    def write_shard(self, round_number, member, variant=0):
+    def write_shard(self, round_number, member, variant=0, fingerprint=None):
         consortium_id = self._genesis.consortium_id
         header = replace(self._header, round_id=round_number, member=member)
         blob, table, (data, *_) = encode_blob(consortium_id, header, bytes([variant]) * header.length)
-        image = self.files.create_image(verify_table(consortium_id, blob, table), 0)
+        image = self.files.create_image(verify_table(consortium_id, blob, table), 0, fingerprint)
         image.data[:] = data
         self.files.write(image, 0)
         return ShardKey.from_blob(blob, 0, 0)

@@ -1,9 +1,15 @@
-"""An erasure also deletes the trash's shards of its sender's uncertified uploads, and nothing else."""
+"""An erasure also deletes the shards of its sender's uncertified uploads, and nothing else."""
 
+import asyncio
 from unittest import mock
 
-from fedvault.errors import UnavailableError
+import pytest
+
+from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats.requests import StoreShard
 from fedvault.services.storage.erased_uploads import UploadEraser
+from fedvault.services.storage.shard_files import HEADER_BYTES, DamagedShardError
+from fedvault.services.storage.uploads import Uploads
 from tests.support.uncertified_uploads import SENDER, UncertifiedUploads, erase_uploads
 
 
@@ -42,3 +48,61 @@ def test_upload_stays_until_the_validators_confirm_that_it_is_uncertified(tmp_pa
     assert scenario.files.list_trash_keys() == {key}
     erase_uploads(eraser)
     assert scenario.files.list_trash_keys() == set()
+
+
+@pytest.mark.parametrize(("round_number", "sender"), [(4, SENDER), (3, None), (4, None), (9, None)])
+def test_only_uploads_with_the_erased_fingerprint_are_deleted_at_once(tmp_path, round_number, sender):
+    """Round 4 is open. A file without a sender is one that the node found after it had lost its database."""
+    scenario = UncertifiedUploads(tmp_path)
+    erased, other = scenario.fingerprints
+    erased_key = scenario.write_shard(round_number, SENDER, 0, erased)
+    spared = {
+        scenario.write_shard(round_number, SENDER, 1, other),
+        scenario.write_shard(round_number, SENDER, 2),
+        scenario.write_shard(round_number, "member-02", 0, erased),
+        # The sender has certified this blob with another fingerprint than that of its upload.
+        scenario.write_shard(2, SENDER, 1, erased),
+    }
+    node = scenario.erase_update(later_round_count=0)
+    for key in (erased_key, *spared):
+        node.database.add_unassigned(key, 1, sender, 0)
+    erase_uploads(UploadEraser(node))
+    assert set(scenario.files.list_keys()) == {*spared, *scenario.certified_keys}
+    assert erased_key not in node.database.list_keys_without_entry()
+    assert not scenario.files.list_trash_keys()
+
+
+def test_upload_with_the_erased_fingerprint_is_deleted_from_the_trash_whatever_its_round(tmp_path):
+    scenario = UncertifiedUploads(tmp_path)
+    erased, other = (scenario.write_shard(5, SENDER, *item) for item in enumerate(scenario.fingerprints))
+    assert all(map(scenario.files.move_to_trash, (erased, other)))
+    erase_uploads(UploadEraser(scenario.erase_update()))
+    assert scenario.files.list_trash_keys() == {other}
+
+
+def test_changed_byte_of_a_fingerprint_is_damage(tmp_path):
+    scenario = UncertifiedUploads(tmp_path)
+    files, key = scenario.files, scenario.write_shard(3, SENDER, 0, fingerprint := scenario.fingerprints[0])
+    (_, blob), intact = files.read_metadata(key), files.get_path(key).read_bytes()
+    assert files.read_fingerprint(blob, key) == fingerprint and files.read(blob, key, range(1)).data
+    for offset in range(HEADER_BYTES - 65, HEADER_BYTES):
+        files.get_path(key).write_bytes(intact[:offset] + bytes([intact[offset] ^ 1]) + intact[offset + 1 :])
+        with pytest.raises(DamagedShardError):
+            files.read(blob, key, range(1))
+
+
+def test_node_refuses_an_upload_with_an_erased_fingerprint(tmp_path):
+    """Its sender could otherwise certify the blob with another fingerprint, after the nodes' deletions."""
+    scenario = UncertifiedUploads(tmp_path)
+    node = scenario.erase_update(later_round_count=0)
+    identities = node.genesis.config.identities.values()
+    peer = next(item for item in identities if (item.role, item.organization) == ("member", SENDER))
+
+    def authorize_upload(fingerprint):
+        request = StoreShard(authorization=scenario.sign_upload(fingerprint), shard_index=0, table=b"")
+        asyncio.run(Uploads(node).authorize(peer, request))
+
+    with pytest.raises(InvalidInputError, match="table"):
+        authorize_upload(bytes(32))
+    with pytest.raises(RefusedError, match="it was erased"):
+        authorize_upload(scenario.fingerprints[0])

@@ -251,6 +251,10 @@ class AssignmentDatabase(DatabaseFile):
         clause = "round = ? AND root = ? AND shard_index = ? ORDER BY generation DESC LIMIT 1"
         return next(iter(self._select_unassigned(clause, round_id, shard_root, index)), None)
 
+    def list_keys_without_entry(self) -> set[ShardKey]:
+        """Return the unassigned files for whose blob this node has recorded no certificate."""
+        return {shard.key for shard in self._select_unassigned("entry IS NULL")}
+
     def find_entry(self, blob: Blob) -> BlobEntry | None:
         """Return the latest entry of a blob of which this node has an assigned shard or a spare copy."""
         if assignment := self.find_assignment(get_position(blob.header)):

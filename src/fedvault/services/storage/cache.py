@@ -92,5 +92,9 @@ class ShardCache:
             self.repeated_reads.trim(MAX_CACHE_BYTES - self._shard_bytes)
         self._recent_reads.put(key, True, size)
 
+    def evict_shard(self, blob: Blob, shard_index: int) -> None:
+        self._shards.pop((blob, shard_index), None)
+        self.repeated_reads.trim(0)
+
     def evict_unused(self, state: State) -> None:
         self._shards = {key: shard for key, shard in self._shards.items() if is_in_use(key[0], state)}

@@ -1,13 +1,16 @@
-"""The erasure of uploads that were never certified, which the collector moves to the trash.
+"""The erasure of uploads that were never certified.
 
-An interrupted submission of an erased update leaves such a blob, with another shard root. Its fingerprint is
-encrypted, so a node erases every uncertified upload of that member and task, up to the erasure's round.
+An interrupted submission of an erased update leaves such a blob, with another shard root. A file whose header
+has the erased fingerprint is deleted at once, because the ledger never certifies that fingerprint again. Not
+every file has a fingerprint, so a node also erases from its trash every uncertified upload of that member and
+task, up to the erasure's round.
 """
 
 import asyncio
 import logging
 
 from fedvault.errors import FedvaultError, UnavailableError
+from fedvault.formats.blobs import Blob
 from fedvault.formats.requests import BlobQuery
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.state import BlobEntry
@@ -26,9 +29,41 @@ class UploadEraser:
         self._counts = 0, 0
         # The trash's files that the known erasures do not cover.
         self._spared_keys: set[ShardKey] = set()
+        # The unassigned files that were compared with the first `_fingerprint_count` erased fingerprints.
+        self._checked_keys: set[ShardKey] = set()
+        self._fingerprint_count = 0
+
+    async def _is_uncertified(self, blob: Blob) -> bool:
+        """The validators decide, because a node also has spare copies of the member's certified updates."""
+        node, query = self._node, BlobQuery(blob.header.round_id, blob.header.member)
+        entry: BlobEntry | None = await run_with_timeout(
+            node.ledger.run_query(query, BlobEntry | None, node.replica.for_task(DEFAULT_TASK)),
+            QUERY_TIMEOUT_SECONDS,
+        )
+        return entry is None or entry.blob != blob
+
+    async def _find_erased_upload(self, key: ShardKey, *, is_in_trash: bool = False) -> Blob | None:
+        """Return the blob of the file `key` if it is uncertified, and has an erased fingerprint."""
+        node = self._node
+        try:
+            consortium_id, blob = await asyncio.to_thread(
+                node.files.read_metadata, key, is_in_trash=is_in_trash
+            )
+            fingerprint = await asyncio.to_thread(
+                node.files.read_fingerprint, blob, key, is_in_trash=is_in_trash
+            )
+        except DamagedShardError:
+            return None
+        is_erased = (blob.header.member, fingerprint) in node.replica.erased_fingerprints
+        return (
+            blob
+            if is_erased and consortium_id == node.consortium_id and await self._is_uncertified(blob)
+            else None
+        )
 
     async def _is_covered(self, key: ShardKey) -> bool:
-        """The validators decide, because the trash also has copies of the member's certified updates."""
+        if await self._find_erased_upload(key, is_in_trash=True):
+            return True
         node, replica = self._node, self._node.replica
         try:
             _, blob = await asyncio.to_thread(node.files.read_metadata, key, is_in_trash=True)
@@ -38,15 +73,33 @@ class UploadEraser:
             return False
         if key.round_number >= replica.get_round_number(key.task):
             raise UnavailableError(f"this node has not seen the round of {key.file_name} end")
-        query = BlobQuery(key.round_id, blob.header.member)
-        entry: BlobEntry | None = await run_with_timeout(
-            node.ledger.run_query(query, BlobEntry | None, replica.for_task(DEFAULT_TASK)),
-            QUERY_TIMEOUT_SECONDS,
-        )
-        return entry is None or entry.blob != blob
+        return await self._is_uncertified(blob)
 
-    async def erase_uploads(self) -> None:
-        """Check the trash if it has new files, or the ledger new erasures, and pause."""
+    async def _erase_unassigned_files(self) -> Exception | None:
+        """Check the files that the collector has not moved to the trash. Return the last error."""
+        node, failure = self._node, None
+        if not (fingerprint_count := len(node.replica.erased_fingerprints)):
+            return None
+        keys = node.database.list_keys_without_entry()
+        self._checked_keys.intersection_update(keys if fingerprint_count == self._fingerprint_count else ())
+        self._fingerprint_count = fingerprint_count
+        for key in keys - self._checked_keys:
+            if key in node.incoming:
+                continue
+            try:
+                if blob := await self._find_erased_upload(key):
+                    await asyncio.to_thread(node.files.erase_file, key)
+                    node.cache.evict_shard(blob, key.shard_index)
+                    node.database.delete_unassigned(key)
+                    logger.info("erased the uncertified %s", key.file_name)
+                elif node.files.get_size(key) is not None:
+                    self._checked_keys.add(key)
+            except (FedvaultError, OSError) as error:
+                failure = error
+        return failure
+
+    async def _erase_trash_files(self) -> Exception | None:
+        """Check the trash if it has new files, or the ledger new erasures. Return the last error."""
         node, failure = self._node, None
         counts = len(node.replica.erased_blobs), node.counters["collected_shards"]
         if counts[0] and counts != self._counts:
@@ -62,8 +115,13 @@ class UploadEraser:
                 except (FedvaultError, OSError) as error:
                     failure = error
             await node.quota.purge_trash(TRASH_SECONDS)
-            if failure:
-                logger.warning("cannot erase every uncertified upload yet: %s", failure)
-            else:
+            if not failure:
                 self._counts = counts
-        await asyncio.sleep(RETRY_SECONDS if failure else COLLECTION_INTERVAL_SECONDS)
+        return failure
+
+    async def erase_uploads(self) -> None:
+        """Run one pass, and pause."""
+        failures = [await self._erase_unassigned_files(), await self._erase_trash_files()]
+        for failure in filter(None, failures):
+            logger.warning("cannot erase every uncertified upload yet: %s", failure)
+        await asyncio.sleep(RETRY_SECONDS if any(failures) else COLLECTION_INTERVAL_SECONDS)

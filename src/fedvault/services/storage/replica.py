@@ -14,7 +14,7 @@ from fedvault.formats.encoding import decode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.round_records import ModelRecord
-from fedvault.formats.state import BlobEntry, FinishedTask, State
+from fedvault.formats.state import BlobEntry, FinishedTask, RevocationEntry, State
 from fedvault.formats.statements import Manifest
 from fedvault.ledger import proofs
 from fedvault.ledger.executor import apply_block
@@ -72,6 +72,8 @@ class LedgerReplica(ChainHead):
         # Only a committed block adds an erased blob, so no peer's claim deletes a shard.
         self.erased_blobs: set[Blob] = set()
         self.erased_roots: set[bytes] = set()
+        # The member and fingerprint of each erased update.
+        self.erased_fingerprints: set[tuple[str, bytes]] = set()
         # By task and member: the task's round when the latest erasure of that member's update executed.
         self.erasure_rounds: dict[tuple[str, str], int] = {}
         if (checkpoint := database.get_property("checkpoint")) is not None:
@@ -96,6 +98,8 @@ class LedgerReplica(ChainHead):
             self._add_erased_blobs([decode(row, Blob) for row in self.database.list_properties("erased/")])
             for row in self.database.list_properties("erasure_round/"):
                 self._add_erasure_round(*decode(row, tuple[str, str, int]))
+            for row in self.database.list_properties("erased_fingerprint/"):
+                self.erased_fingerprints.add(decode(row, tuple[str, bytes]))
             if is_own := owner == (self.genesis.consortium_id, self._node_name):
                 self._set_head(
                     create_head(header, state, decode(configs, list[Config]) if configs else [self.config])
@@ -135,7 +139,7 @@ class LedgerReplica(ChainHead):
         if blocks[0].header.parent != self.header.compute_digest():
             raise sqlite3.DatabaseError(f"block {blocks[0].header.height} does not follow the checkpoint")
         head, node_id = self.for_task(DEFAULT_TASK), self.node_id
-        finished_tasks, erased_blobs, erasure_rounds = [], [], []
+        finished_tasks, erased_blobs, erasure_rounds, erased_fingerprints = [], [], [], []
         with self.database.open_transaction():
             for block in blocks:
                 transition = apply_block(self.genesis, head, block, PartialTables(lambda key: None))
@@ -149,6 +153,9 @@ class LedgerReplica(ChainHead):
                         self._record_erasure(blob := decode(value, Blob))
                         erased_blobs.append(blob)
                         erasure_rounds.append(self._record_erasure_round(head, blob))
+                    elif key.startswith(Table.REVOCATION.value):
+                        if (revocation := decode(value, RevocationEntry)).kind == "erasure":
+                            erased_fingerprints.append(self._record_erased_fingerprint(revocation))
                     elif key.startswith(Table.TASK.value):
                         finished_tasks.append(finished := decode(value, FinishedTask))
                         self.database.put_property(f"task/{finished.config.task.name}", finished)
@@ -168,6 +175,7 @@ class LedgerReplica(ChainHead):
         self._set_head(head)
         self._add_finished_tasks(finished_tasks)
         self._add_erased_blobs(erased_blobs)
+        self.erased_fingerprints.update(erased_fingerprints)
         for item in erasure_rounds:
             self._add_erasure_round(*item)
         self.node_id = node_id
@@ -222,6 +230,11 @@ class LedgerReplica(ChainHead):
         # Every round of a finished task precedes the erasure.
         row = task, blob.header.member, current.number if current else sys.maxsize
         self.database.put_property(format_property_name("erasure_round", get_position(blob.header)), row)
+        return row
+
+    def _record_erased_fingerprint(self, erasure: RevocationEntry) -> tuple[str, bytes]:
+        row = erasure.member, erasure.fingerprint
+        self.database.put_property(f"erased_fingerprint/{erasure.member}/{erasure.fingerprint.hex()}", row)
         return row
 
     def is_file_present(self, assignment: Assignment) -> bool:

@@ -3,7 +3,8 @@
 A file is `shards/BUCKET/ROUND-ROOT-INDEX-GENERATION.shard`, where BUCKET and ROUND start with `TASK@` in a
 task other than `default`. It holds a 1024-byte header (magic, version,
 metadata length, then the encoded consortium id, blob and shard index), the blob's hash table, and, from the
-next multiple of 4096, the chunks. Zero bytes pad every part.
+next multiple of 4096, the chunks. Zero bytes pad every part. The header can end with the fingerprint that the
+upload's statement named, and a checksum of it.
 """
 
 import contextlib
@@ -20,6 +21,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
+
+from blake3 import blake3
 
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader
@@ -45,6 +48,7 @@ HEADER_BYTES = 1024
 BLOCK_BYTES = 4096
 ROUNDS_PER_BUCKET = 256
 
+_FINGERPRINT_FIELD = slice(HEADER_BYTES - 64, HEADER_BYTES)
 _PREFIX = struct.Struct("<8sII")
 _FILE_NAME = re.compile(
     rf"((?:{TASK_NAME_PATTERN}@)?[0-9]{{1,16}})-" r"([0-9a-f]{64})-([0-9]{1,2})-([0-9]{1,16})\.shard"
@@ -142,10 +146,24 @@ def compute_file_size(header: BlobHeader) -> int:
     return _get_data_offset(geometry) + round_up(geometry.shard_bytes, BLOCK_BYTES)
 
 
-def _encode_head(consortium_id: bytes, blob: Blob, shard_index: int, table: Buffer) -> bytes:
+def _encode_fingerprint(blob: Blob, fingerprint: bytes | None) -> bytes:
+    return fingerprint + blake3(blob.shard_root + fingerprint).digest() if fingerprint else b""
+
+
+def _decode_fingerprint(blob: Blob, header: memoryview) -> bytes | None:
+    """Return None if the field is empty or fails its checksum."""
+    field = bytes(header[_FINGERPRINT_FIELD])
+    return field[:32] if field == _encode_fingerprint(blob, field[:32]) else None
+
+
+def _encode_head(
+    consortium_id: bytes, blob: Blob, shard_index: int, table: Buffer, fingerprint: bytes | None
+) -> bytes:
     metadata = encode((consortium_id, blob, shard_index))
     header = _PREFIX.pack(MAGIC, FORMAT_VERSION, len(metadata)) + metadata
-    return (header.ljust(HEADER_BYTES, b"\0") + table).ljust(_get_data_offset(Geometry(blob.header)), b"\0")
+    field = _encode_fingerprint(blob, fingerprint)
+    header = header.ljust(HEADER_BYTES - len(field), b"\0") + field
+    return (header + table).ljust(_get_data_offset(Geometry(blob.header)), b"\0")
 
 
 @dataclass(frozen=True, slots=True)
@@ -220,10 +238,12 @@ class ShardFiles:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, fcntl.fcntl(descriptor, fcntl.F_GETFL) & ~os.O_DIRECT)
         return operation(descriptor, *arguments)
 
-    def create_image(self, table: VerifiedTable, shard_index: int) -> ShardImage:
-        """Return an image whose `data` the caller fills."""
+    def create_image(
+        self, table: VerifiedTable, shard_index: int, fingerprint: bytes | None = None
+    ) -> ShardImage:
+        """Return an image whose `data` the caller fills. `read_fingerprint` returns `fingerprint`."""
         blob = table.blob
-        head = _encode_head(self._consortium_id, blob, shard_index, table.hashes)
+        head = _encode_head(self._consortium_id, blob, shard_index, table.hashes, fingerprint)
         contents = self.buffers.allocate(compute_file_size(blob.header))
         data_end = len(head) + Geometry(blob.header).shard_bytes
         contents[: len(head)] = head
@@ -331,6 +351,11 @@ class ShardFiles:
                 return consortium_id, blob
         raise DamagedShardError(f"{key.file_name} has a corrupt header")
 
+    def read_fingerprint(self, blob: Blob, key: ShardKey, *, is_in_trash: bool = False) -> bytes | None:
+        """Return the fingerprint that the sender claimed, if the file has it. Raise DamagedShardError."""
+        _, (header,) = self._read_ranges(key, self.buffers, (0, HEADER_BYTES), is_in_trash=is_in_trash)
+        return _decode_fingerprint(blob, header)
+
     def read(self, blob: Blob, key: ShardKey, stripes: range) -> VerifiedShard:
         """Return the chunks of `stripes`, verified against `blob`.
 
@@ -342,9 +367,10 @@ class ShardFiles:
         end = file_size if stripes.stop == geometry.stripe_count else start + data_bytes
         size, (head, data) = self._read_ranges(key, self.buffers, (0, data_offset), (start, end))
         table = bytes(head[HEADER_BYTES : HEADER_BYTES + geometry.table_bytes])
+        fingerprint = _decode_fingerprint(blob, head)
         if (
             size != file_size
-            or bytes(head) != _encode_head(self._consortium_id, blob, key.shard_index, table)
+            or bytes(head) != _encode_head(self._consortium_id, blob, key.shard_index, table, fingerprint)
             or bytes(data[data_bytes:]).strip(b"\0")
         ):
             raise DamagedShardError(f"{key.file_name} has a wrong size, header or padding")

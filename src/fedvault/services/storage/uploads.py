@@ -91,6 +91,15 @@ class Uploads:
         head = self._get_task(statement.task)
         authorization.check_sender(replica.genesis, head.config, signed)
         authorization.check_statement(replica.genesis, head.state.round, head.round_config, statement)
+        if (statement.member, statement.fingerprint) in replica.erased_fingerprints:
+            raise RefusedError(f"update {statement.fingerprint.hex()} is a replay: it was erased", "replay")
+
+    def _select_fingerprint(self, request: UploadRequest) -> bytes | None:
+        """Return the fingerprint for the file's header. Release 0.2 would treat that file as damaged."""
+        replica = self._replica
+        if isinstance(request, StoreShard) and replica.genesis.allows_erasure and replica.config.version > 2:
+            return request.authorization.statement.fingerprint
+        return None
 
     def _check_manifest(self, peer: Identity, request: PullModelShard) -> None:
         """The threshold includes a correct aggregator, so the node need not have seen the close itself."""
@@ -208,7 +217,7 @@ class Uploads:
             await node.quota.check_capacity(size, purpose)
         account = _get_account(peer, purpose, key.task)
         self._check_sender_limit(account, key, size, purpose)
-        image = node.files.create_image(table, claim.shard_index)
+        image = node.files.create_image(table, claim.shard_index, self._select_fingerprint(request))
         if not self._replica.is_assigned(get_position(blob.header), key):
             delay = RELOCATION_CHECK_SECONDS if purpose == "repair" else COLLECTION_DELAY_SECONDS
             node.database.add_unassigned(key, size, account, time.monotonic() + delay)
