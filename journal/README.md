@@ -605,3 +605,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1120](1120-disk-emptied-under-a-running-node.md) | A disk that was emptied under a running node kept its receipts | Holds |
 | [1121](1121-exhausted-empty-starts.md) | A node's 17th empty start left it recovering | Holds |
 | [1122](1122-erasure-during-an-open-round.md) | An erasure leaves an interrupted upload until its round ends | Holds |
+| [1220](1220-shard-files-name-their-fingerprint.md) | An erasure missed uploads of the open round, and those on a node without its database | Holds |
