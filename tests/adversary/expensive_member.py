@@ -35,6 +35,7 @@ SPENT_BUDGETS = {
     budgets.CONFIG_CHANGES,
     budgets.NODE_CHANGES,
     budgets.EMPTY_STARTS,
+    budgets.SHARED_STARTS,
     budgets.KEY_ROTATIONS,
     budgets.GOVERNANCE_BYTES,
     budgets.SHARE_BYTES,
@@ -149,7 +150,8 @@ class ExpensiveMember:
 
     def _spend_empty_starts(self):
         for node in self._head.config.members_by_name[NAME].storage_nodes:
-            for _ in range(self.get_balance(budgets.EMPTY_STARTS, node.name)):
+            shared_count = self.get_balance(budgets.SHARED_STARTS)
+            for _ in range(shared_count + self.get_balance(budgets.EMPTY_STARTS, node.name)):
                 self._build_and_commit(repair.create_empty_start_record, node.node_id)
 
     def _spend_key_rotation(self):

@@ -1,6 +1,7 @@
 """Holders lose their disks between their receipts and the commit, when no repair covers the shards."""
 
 import asyncio
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
@@ -11,8 +12,9 @@ from fedvault import Client, UnavailableError
 from fedvault.formats.blobs import list_holders
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import EmptyStartRecord
+from fedvault.formats.requests import SubmitRecord
 from fedvault.formats.round_records import ModelRecord
-from fedvault.ledger.budgets import EMPTY_STARTS
+from fedvault.ledger.budgets import EMPTY_STARTS, SHARED_STARTS
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.tasks import wait_uninterrupted
 from fedvault.services.owner_marker import MARKER_NAME
@@ -21,6 +23,7 @@ from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.faulty_servers import count_faults, record_fault, run_faulty, wrap_method
 from tests.support.interrupted_submissions import CrashError
 from tests.support.storage import (
+    call_endpoint,
     get_gauge,
     get_owner,
     get_shard_root,
@@ -47,7 +50,7 @@ def replace_disks_before_commit(cluster, error=None):
 
     async def submit_late(record):
         names = [ledger.head.config.nodes[node_id].name for node_id in list_holders(record.receipts)]
-        await asyncio.to_thread(restore_empty_backups, cluster, names[1:])
+        await asyncio.to_thread(restore_empty_backups, cluster, names[1:], keeps_receipts=True)
         proof = await submit_record(record)
         if error:
             raise error
@@ -59,6 +62,21 @@ def replace_disks_before_commit(cluster, error=None):
 def assert_readable(cluster, update):
     tensors = cluster.get_client().get_update(1, MEMBER, timeout=30).tensors
     assert all(np.array_equal(tensors[name], values) for name, values in update.items())
+
+
+def test_ledger_refuses_receipts_from_before_the_restore_of_their_disks(cluster):
+    client = cluster.get_client(MEMBER)
+    with mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError) as submit_record:
+        with pytest.raises(CrashError):
+            client.submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT)
+        (record,) = submit_record.call_args.args
+    restore_empty_backups(cluster, cluster.list_names("storage"))
+    head = client.run(client.session.ledger.read_barrier(), TIMEOUT)
+    request = SubmitRecord(record, head.state.epoch, head.header.height)
+    validator = head.config.members_by_name[MEMBER].validator
+    with pytest.raises(UnavailableError, match="shard 0 is invalid"):
+        call_endpoint(cluster, (MEMBER, "client"), request, object, validator)
+    assert not client.get_round(1).updates
 
 
 def test_sender_that_dies_after_the_commit_leaves_a_readable_update(cluster):
@@ -120,7 +138,9 @@ def hold_model_records(release_path):
         return await original(ledger, record, *arguments)
 
 
-@pytest.mark.parametrize("lose_shards", [replace_disks, restore_empty_backups])
+@pytest.mark.parametrize(
+    "lose_shards", [replace_disks, restore_empty_backups, partial(restore_empty_backups, keeps_receipts=True)]
+)
 def test_holders_pull_the_lost_shards_of_a_model_again(cluster, tmp_path, lose_shards):
     aggregators, parent = cluster.list_names("aggregator"), cluster.get_client().get_model()
     with run_faulty(cluster, hold_model_records, aggregators, tmp_path / "release"):
@@ -150,7 +170,7 @@ def test_node_that_starts_with_shards_but_no_marker_voids_its_receipts(cluster):
     cluster.start(name)
     assert count_empty_starts(cluster, name) == 1
     cluster.restart(name)
-    assert count_empty_starts(cluster, name) == 1
+    assert count_empty_starts(cluster, name) == 2
 
 
 def test_running_node_voids_its_receipts_when_its_marker_disappears(cluster):
@@ -165,7 +185,7 @@ def test_node_without_empty_starts_restores_its_shards_and_takes_no_new_ones(clu
     key = load_key(cluster, get_owner(name), name.removeprefix(f"{get_owner(name)}-"))
     expected_files = list_shard_files(cluster, name)
     cluster.wipe(name)
-    for sequence in range(EMPTY_STARTS.capacity):
+    for sequence in range(SHARED_STARTS.capacity + EMPTY_STARTS.capacity):
         signature = key.sign(Tag.EMPTY_START, cluster.genesis.consortium_id, (node_id, sequence))
         client.run(
             client.session.ledger.submit_record(EmptyStartRecord(node_id, sequence, signature)), TIMEOUT

@@ -1,6 +1,5 @@
 """Known issues of submissions that are interrupted, or that skip the client's checks."""
 
-from contextlib import suppress
 from unittest import mock
 
 import pytest
@@ -12,24 +11,8 @@ from tests.cluster.task_support import create_task
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.interrupted_submissions import CrashError, submit_until_reserved
-from tests.support.storage import get_shard_root, list_shard_copies, restore_empty_backups
 
 MEMBER = "member-00"
-
-
-@known_issue
-def test_ledger_refuses_receipts_from_before_the_restore_of_their_disks(cluster):
-    """The sender crashes after the commit, so it neither reports the update as saved nor sends it again."""
-    client, nodes = cluster.get_client(MEMBER), cluster.list_names("storage")
-    with mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError) as submit_record:
-        with suppress(CrashError):
-            client.submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT)
-        (record,) = submit_record.call_args.args
-    restore_empty_backups(cluster, nodes)
-    with suppress(RefusedError, UnavailableError):
-        client.run(client.session.ledger.submit_record(record), TIMEOUT)
-    if client.get_round(1).updates and not list_shard_copies(cluster, get_shard_root(cluster, 1, MEMBER)):
-        raise KnownIssueError("the update is certified, and no node has a shard of it")
 
 
 @known_issue

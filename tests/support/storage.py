@@ -5,7 +5,7 @@ from fedvault.home.directory import Home
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.runtime.loop import run_event_loop
-from fedvault.services.owner_marker import MARKER_NAME
+from fedvault.services.owner_marker import MARKER_NAME, UNUSED_KEY_FILE_NAME
 from tests.cluster.harness import TIMEOUT, wait_until
 
 # 7 members with 2 nodes each and 3+2 shards, so that 2 members can be lost and repaired.
@@ -43,13 +43,18 @@ def get_storage_status(cluster):
     return client.run(storage_status.get_storage_status(client.session), TIMEOUT)
 
 
-def restore_empty_backups(cluster, names):
-    """A backup has the owner marker, so the node cannot tell that it has lost shards."""
+def restore_empty_backups(cluster, names, *, keeps_receipts=False):
+    """A backup has the owner marker, so the node cannot tell that it has lost shards.
+
+    With `keeps_receipts`, it precedes the local cluster's first start, so the node voids no receipt either.
+    """
     markers = [cluster.get_data_directory(name) / MARKER_NAME for name in names]
     contents = [path.read_bytes() for path in markers]
     cluster.wipe(*names)
     for path, data in zip(markers, contents, strict=True):
         path.write_bytes(data)
+        if keeps_receipts:
+            path.with_name(UNUSED_KEY_FILE_NAME).touch()
     cluster.start(*names)
 
 

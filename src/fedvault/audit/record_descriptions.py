@@ -67,7 +67,7 @@ def describe_record(record: Record) -> list[str]:
         case OwnNodeStateRecord(change):
             return [f"node {change.node_id} declares itself {change.state}"]
         case EmptyStartRecord(node_id):
-            return [f"node {node_id} starts on an empty data directory"]
+            return [f"node {node_id} starts, and voids its earlier receipts"]
         case NodeLossRecord(claim):
             return [f"the validators declare node {claim.node_id} lost"]
     return []

@@ -88,7 +88,7 @@ class StorageNode(Document, frozen=True):
 
     `reinstatement_count` counts its returns to `active`. Each one voids the pending moves of its shards.
 
-    `empty_start_count` counts its starts on an empty data directory. Each one voids its earlier receipts.
+    `empty_start_count` counts its starts. Each one may have lost shards, so it voids the earlier receipts.
     """
 
     node_id: Unsigned

@@ -93,7 +93,7 @@ class OwnNodeStateRecord(Struct, frozen=True, tag="own_node_state"):
 
 
 class EmptyStartRecord(Struct, frozen=True, tag="empty_start"):
-    """The record with which a storage node on an empty data directory voids its earlier receipts.
+    """The record with which a starting storage node voids its earlier receipts.
 
     `signature` is the node's EMPTY_START signature of (node_id, sequence). `sequence` is its
     `empty_start_count` before the record.

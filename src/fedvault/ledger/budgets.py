@@ -52,8 +52,10 @@ CONFIG_CHANGES = Budget("config changes", capacity=160, refill=1)
 # The account is a storage node, whose change stores only the nodes' states.
 # The refill, two a day, is what the longest wait lets it use.
 NODE_CHANGES = Budget("changes of its own state", capacity=32, refill=1, refill_periods=72)
-# The account is a storage node.
-EMPTY_STARTS = Budget("starts on an empty data directory", capacity=16, refill=1, refill_periods=72)
+# A member's storage nodes share this budget, so its refill can be fast however many they are.
+SHARED_STARTS = Budget("starts of storage nodes", capacity=128, refill=4)
+# The account is a storage node. It pays while another node's restarts have used up SHARED_STARTS.
+EMPTY_STARTS = Budget("reserved starts", capacity=16, refill=1, refill_periods=72)
 # A validator key starts an epoch, which every client verifies. The other keys start a generation.
 KEY_ROTATIONS = Budget(
     "rotations of validator, aggregator and decryption keys", capacity=16, refill=1, refill_periods=144

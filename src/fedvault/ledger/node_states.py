@@ -22,7 +22,7 @@ from fedvault.formats.repair import (
     TimedNodeLossRecord,
 )
 from fedvault.formats.statements import ValidatorSignatures
-from fedvault.ledger.budgets import CONFIG_CHANGES, EMPTY_STARTS, NODE_CHANGES
+from fedvault.ledger.budgets import CONFIG_CHANGES, EMPTY_STARTS, NODE_CHANGES, SHARED_STARTS
 from fedvault.ledger.config_rules import check_config, count_missing_slots, count_surviving_slots
 from fedvault.ledger.proofs import verify_votes
 from fedvault.ledger.transition import Transition
@@ -237,12 +237,16 @@ def apply_own_node_state(transition: Transition, record: OwnNodeStateRecord) -> 
 def apply_empty_start(transition: Transition, record: EmptyStartRecord) -> None:
     """The node keeps its state and the votes against it."""
     config, value = transition.config, (record.node_id, record.sequence)
-    get_node_owner(config, record.node_id)
-    node = config.nodes[record.node_id]
+    owner, node = get_node_owner(config, record.node_id), config.nodes[record.node_id]
     transition.check_signature([node.endpoint.public_key], Tag.EMPTY_START, value, record.signature)
     transition.claim_unique(0, f"empty_start/{record.node_id}/{record.sequence}")
     if record.sequence != node.empty_start_count:
         message = f"the record has sequence={record.sequence}, expected {node.empty_start_count}"
         raise RefusedError(message, "replay")
-    EMPTY_STARTS.charge(transition, node.name)
+    tables, period = transition.tables, transition.state.period
+    has_shared_start = SHARED_STARTS.get_balance(tables, period, owner.name) > 0
+    if has_shared_start or not EMPTY_STARTS.get_balance(tables, period, node.name):
+        SHARED_STARTS.charge(transition, owner.name)
+    else:
+        EMPTY_STARTS.charge(transition, node.name)
     transition.put_config(_replace_node(config, replace(node, empty_start_count=record.sequence + 1)))

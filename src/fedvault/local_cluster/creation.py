@@ -17,7 +17,7 @@ from fedvault.ledger.config_rules import MIN_VALIDATOR_COUNT
 from fedvault.local_cluster.directory import CLUSTER_FILE_NAME, ClusterDirectory, Process
 from fedvault.local_cluster.ports import HOST, MAX_PORT_COUNT
 from fedvault.runtime.files import populate_directory
-from fedvault.services.owner_marker import DirectoryOwner, write_marker
+from fedvault.services.owner_marker import UNUSED_KEY_FILE_NAME, DirectoryOwner, write_marker
 
 REGION_COUNT = 6
 DEFAULT_STORAGE_NODE_COUNT = 4
@@ -164,5 +164,6 @@ def create_cluster(
                 # The node has signed no receipt, so its first start needs no EmptyStartRecord.
                 owner = DirectoryOwner(genesis.consortium_id.hex(), process.member, process.key_name)
                 write_marker(cluster.get_data_directory(process.name), owner)
+                (cluster.get_data_directory(process.name) / UNUSED_KEY_FILE_NAME).touch()
         cluster.write_processes(processes)
     return genesis

@@ -121,10 +121,10 @@ def detect_own_failures(observation: Observation) -> Iterator[Finding]:
             message = f"{name} lacks the aggregator-decryption key that the ledger has"
             yield Condition.SERVER_RECOVERING.create_finding(name, message, REPLACED_KEY_FIX)
         elif status and status.gauges.get("has_stale_receipts"):
-            message = f"{name} takes no new shards: the ledger refuses to void its earlier disk's receipts"
+            message = f"{name} takes no new shards: the ledger refuses to void its earlier receipts"
             fix = (
-                "It has used up its starts on an empty data directory, and its log names the period of the "
-                "refill. Keep it running: it restores and serves its shards meanwhile"
+                "It has restarted too often, and its log names the period in which it regains a start. "
+                "Keep it running: it restores and serves its shards meanwhile"
             )
             yield Condition.SERVER_RECOVERING.create_finding(name, message, fix)
         elif status is None or status.state != "ready":

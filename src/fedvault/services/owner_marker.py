@@ -12,6 +12,8 @@ from fedvault.errors import InvalidInputError
 from fedvault.runtime.files import write_file
 
 MARKER_NAME = "owner"
+# In a local cluster, a storage node's directory has this file until the node may have signed a receipt.
+UNUSED_KEY_FILE_NAME = "unused-storage-key"
 
 _ROLE_FILE_PATTERNS = {
     "validator": ("votes.log", "ledger.sqlite"),

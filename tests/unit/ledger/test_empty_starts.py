@@ -1,11 +1,11 @@
-"""A storage node that starts on an empty data directory voids its earlier receipts."""
+"""A storage node that starts voids its earlier receipts."""
 
 import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.blobs import list_holders
-from fedvault.ledger.budgets import EMPTY_STARTS
+from fedvault.ledger.budgets import EMPTY_STARTS, SHARED_STARTS
 from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.consortium import Consortium
@@ -81,7 +81,11 @@ def test_record_changes_only_the_count_and_only_once_with_the_nodes_key(store):
 
 def test_budget_limits_a_nodes_empty_starts(store):
     consortium, ledger = store
-    for _ in range(EMPTY_STARTS.capacity):
-        start_empty(consortium, ledger, 2)
-    with pytest.raises(RefusedError, match=EMPTY_STARTS.name):
-        start_empty(consortium, ledger, 2)
+    # Nodes 2 and 3 have the same owner, and the first leaves the second its reserve.
+    for node_id, shared_count in ((2, SHARED_STARTS.capacity), (3, 0)):
+        for _ in range(shared_count + EMPTY_STARTS.capacity):
+            start_empty(consortium, ledger, node_id)
+        with pytest.raises(RefusedError, match=SHARED_STARTS.name):
+            start_empty(consortium, ledger, node_id)
+    consortium.run_round(ledger)
+    start_empty(consortium, ledger, 2)

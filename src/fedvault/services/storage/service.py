@@ -27,7 +27,7 @@ from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.replica import ForeignDatabaseError, LedgerReplica
 from fedvault.services.storage.server import FAILURE_PAUSE_SECONDS, StorageServer, repeat_step
 from fedvault.services.storage.shard_files import ShardFiles
-from fedvault.services.storage.stale_receipts import MarkerWatcher
+from fedvault.services.storage.stale_receipts import MarkerWatcher, claim_first_start, void_receipts
 
 DATABASE_FILE_NAME = "assignments.sqlite"
 DATABASE_RETRY_SECONDS = 5.0
@@ -74,16 +74,22 @@ def _open_files(options: ServiceOptions) -> ShardFiles:
     return ShardFiles(options.data_directory, consortium_id, BufferPool(MAX_IDLE_BUFFER_BYTES))
 
 
-async def _adopt_unmarked_directory(options: ServiceOptions, node: NodeContext) -> None:
-    while not options.check_marker():
+async def _void_earlier_receipts(options: ServiceOptions, node: NodeContext) -> None:
+    """A directory without a marker is also adopted."""
+    while True:
+        has_marker = options.check_marker()
+        if claim_first_start(options.data_directory) and has_marker:
+            return
         try:
+            if has_marker:
+                return await void_receipts(node)
             return await adopt_directory(node, options.directory_owner)
         except ForeignDirectoryError:
             # The database names this node, so the directory's owner would refuse it.
             discard_database(options.data_directory / DATABASE_FILE_NAME)
             raise
         except FedvaultError as error:
-            logger.warning("cannot adopt %s yet: %s", options.data_directory, error)
+            logger.warning("cannot use %s yet: %s", options.data_directory, error)
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
@@ -113,7 +119,7 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
         await _catch_up(node)
         # Receipts under another key are invalid, so a node without the current key is never ready.
         if identity.is_key_current() and not identity.is_endpoint_changed():
-            await _adopt_unmarked_directory(options, node)
+            await _void_earlier_receipts(options, node)
             logger.info("ready at height %d", node.replica.header.height)
             storage_server.start_serving()
             node.start_task(repeat_step(recover_from_full_disk))

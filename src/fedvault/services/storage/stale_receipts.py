@@ -1,21 +1,40 @@
 """The voiding of a node's receipts for shards that its data directory may have lost.
 
-No repair covers a shard before its certificate, so those receipts must not commit.
+No repair covers a shard before its certificate, so those receipts must not commit. A restored backup looks
+like an intact directory, so every start voids them.
 """
 
 import asyncio
 import logging
 import os
+from pathlib import Path
 
 from fedvault.errors import RefusedError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import EmptyStartRecord
-from fedvault.services.owner_marker import MARKER_NAME, DirectoryOwner, check_marker, write_marker
+from fedvault.runtime.files import sync_directory
+from fedvault.services.owner_marker import (
+    MARKER_NAME,
+    UNUSED_KEY_FILE_NAME,
+    DirectoryOwner,
+    check_marker,
+    write_marker,
+)
 from fedvault.services.storage.node import NodeContext
 
 MARKER_CHECK_SECONDS = 2.0
 
 logger = logging.getLogger(__name__)
+
+
+def claim_first_start(directory: Path) -> bool:
+    """Return whether `cluster init` has created the node, and it has never been ready."""
+    try:
+        (directory / UNUSED_KEY_FILE_NAME).unlink()
+    except OSError:
+        return False
+    sync_directory(directory)
+    return True
 
 
 async def void_receipts(node: NodeContext) -> None:
