@@ -40,10 +40,13 @@ class Holder:
         for listener in self.node.follower.listeners:
             listener([SimpleNamespace(records=records)])
 
-    def count_elected_steps(self, seconds):
+    def count_elected_steps(self, seconds, *, is_busy=True):
+        """If node 0 `is_busy`, it also commits the relocations of other blobs in every step."""
         elected_count = 0
         for _ in range(int(seconds // STEP_SECONDS)):
             self.apply_block(RelocationRecord((), FAULTY_NODE, bytes(64)))
+            if is_busy:
+                self.apply_block(RelocationRecord((), 0, bytes(64)))
             elected_count += self.election.is_elected(ENTRY)
             self.now += STEP_SECONDS
         return elected_count

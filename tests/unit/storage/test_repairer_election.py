@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedvault.services.storage.repairer_election import MAX_TERM_SECONDS, order_repairers
+from fedvault.services.storage.repairer_election import MAX_TERM_SECONDS, TAKEOVER_SECONDS, order_repairers
 from tests.support.repair_election import ENTRY, FAULTY_NODE, LOST_NODE, STEP_SECONDS, Holder
 
 
@@ -20,6 +20,15 @@ def test_members_that_change_their_nodes_in_turn_do_not_extend_the_term(holder):
             holder.set_node_state(node_id, state)
             elected_count += holder.count_elected_steps(0.75 * MAX_TERM_SECONDS)
     assert elected_count * STEP_SECONDS >= 3 * MAX_TERM_SECONDS
+
+
+def test_holder_takes_over_a_blob_whose_repairer_works_only_on_others(holder):
+    holder.set_node_state(LOST_NODE, "lost")
+    for _ in range(3):
+        # The holder's own commit ends each takeover.
+        assert holder.count_elected_steps(STEP_SECONDS) == 0
+        assert holder.count_elected_steps(TAKEOVER_SECONDS, is_busy=False) == 0
+        assert holder.count_elected_steps(2 * STEP_SECONDS, is_busy=False) == 2
 
 
 def test_new_loss_gets_a_whole_term(holder):

@@ -1,9 +1,11 @@
 """Which holder repairs a blob, decided by each holder alone.
 
 `select_repairers` orders the holders by priority. A holder is elected when each earlier one is
-unreachable or has stopped committing relocations. Two repairers only waste work: the ledger takes one.
+unreachable or has stopped committing relocations, or when it has committed none itself for as long. Two
+repairers only waste work: the ledger takes one.
 """
 
+import math
 import time
 from collections.abc import Callable, Sequence
 
@@ -116,6 +118,9 @@ class RepairerElection:
         if self._node.node_id not in order:
             return False
         idle_seconds, skipped_count = now - self._start_time, 0
+        # An earlier holder may work only on other blobs. This node's next commit ends such a takeover, which
+        # bounds the duplicated work if that holder is merely slow.
+        own_idle_seconds = min(idle_seconds, now - self._progress_times.get(self._node.node_id, -math.inf))
         own_index, term_seconds = order.index(self._node.node_id), self._compute_term_seconds(entry, now)
         timeout = max(
             TAKEOVER_SECONDS, self._node.pacer.compute_peer_timeout("repair", entry.blob.header.length)
@@ -125,6 +130,7 @@ class RepairerElection:
                 continue
             skipped_count += 1
             idle_seconds = min(idle_seconds, now - self._progress_times.get(node_id, self._start_time))
-            if idle_seconds < skipped_count * timeout and term_seconds < skipped_count * MAX_TERM_SECONDS:
+            is_idle = max(idle_seconds, own_idle_seconds) >= skipped_count * timeout
+            if not is_idle and term_seconds < skipped_count * MAX_TERM_SECONDS:
                 return False
         return True
