@@ -29,6 +29,7 @@ NODE_REQUEST_TYPES = (
     storage.StoreRepairedShard,
     storage.RebuildShard,
     storage.ReadForRebuild,
+    storage.GetRebuildFailure,
     storage.ChallengeShard,
     storage.ChallengeParity,
     storage.ReportNode,
@@ -101,7 +102,7 @@ class Sender:
                 ]
             case PullModelShard():
                 return [view.select_pulling_node(message)]
-            case storage.RebuildShard(blob) | storage.ChallengeParity(blob):
+            case storage.RebuildShard(blob) | storage.ChallengeParity(blob) | storage.GetRebuildFailure(blob):
                 return [view.find_holder(blob, is_own=False)]
             case storage.StoreRepairedShard(claim) if claim.shard_index < len(view.list_holders(claim.blob)):
                 nodes = view.list_honest_nodes()

@@ -355,6 +355,10 @@ class Templates:
             read.blob, read.shard_index, read.first_stripe, read.stripe_count, self._generator.randbytes(32)
         )
 
+    def create_rebuild_failure_query(self) -> storage.GetRebuildFailure:
+        read = self.create_read()
+        return storage.GetRebuildFailure(read.blob, read.shard_index)
+
     def create_parity_challenge(self) -> storage.ChallengeParity:
         entry = self._select_entry()
         group = self._generator.sample(range(len(entry.holders)), entry.blob.header.code.data_shards + 1)

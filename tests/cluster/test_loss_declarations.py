@@ -9,9 +9,12 @@ import pytest
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.requests import BlobQuery
+from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import BlobName, LossVote, ReportNode
 from fedvault.home.directory import Home
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.missing_shards import MissingShards
 from fedvault.remote.node_probes import MIN_PROBE_INTERVAL_SECONDS
 from fedvault.runtime.loop import run_event_loop
 from fedvault.services.storage.assignments import get_position
@@ -144,6 +147,47 @@ def test_sender_that_confirms_its_shards_but_blocks_the_repair_gets_no_node_decl
     report_repeatedly(cluster, [name])
     assert get_gauge(cluster, name, "damaged_shard_count") == 1
     assert list_lost_nodes(cluster) == []
+
+
+def refuse_repair_reads():
+    @wrap_method(Reads, "read_shard")
+    async def read_shard(original, reads, peer, *arguments):
+        if peer.role == "storage":
+            raise UnavailableError("a false refusal")
+        return await original(reads, peer, *arguments)
+
+    @wrap_method(Restorer, "answer_request")
+    async def answer_request(*arguments):
+        raise UnavailableError("a false refusal")
+
+
+def test_blobs_whose_repair_one_member_blocks_get_no_node_declared_lost(create_cluster):
+    """Each member holds 2 of every blob's 6 + 2 shards, and SENDER confirms its own but serves none."""
+    cluster = create_cluster(storage={"data_shards": 6, "parity_shards": 2})
+    run_round_until_uncached(cluster)
+    start_faulty(cluster, refuse_repair_reads, cluster.list_names("storage", SENDER))
+    client, config, name = cluster.get_client(), cluster.genesis.config, "member-01-storage-0"
+    node_id = next(node.node_id for node in config.nodes.values() if node.name == name)
+    head = client.run(client.session.ledger.read_barrier(), TIMEOUT)
+    entries = [
+        client.run(client.session.ledger.run_query(BlobQuery(1, member), BlobEntry, head), TIMEOUT)
+        for member in cluster.members
+    ]
+
+    async def is_declaration_justified():
+        pool = ConnectionPool(Home(cluster.get_home("member-02")).load_signing_key("validator"))
+        missing = MissingShards(pool, cluster.genesis.consortium_id, node_id)
+        results = [await missing.add_blob(config, entry) for entry in entries]
+        await pool.close()
+        return any(results)
+
+    # A node that withholds its shards asks for no rebuild.
+    wait_until(lambda: run_event_loop(is_declaration_justified()))
+    cluster.wipe(name)
+    cluster.start(name)
+    messages = [f"cannot repair round 1, member={member!r}" for member in cluster.members]
+    wait_until(lambda: all(message in cluster.read_log(name) for message in messages))
+    assert not run_event_loop(is_declaration_justified())
 
 
 def discard_chunks():

@@ -55,10 +55,11 @@ def test_move_without_data_leaves_its_shard_pending(store):
 
 
 @known_issue
-def test_blobs_whose_repair_one_member_blocks_get_no_node_declared_lost(store, monkeypatch):
-    """Node 2 lacks its shards, and node 4 confirms its own but can refuse them to the repair."""
+def test_blobs_that_a_stalled_restoration_has_not_reached_get_no_node_declared_lost(store, monkeypatch):
+    """Node 2 lacks its shards. Node 4 confirms its own, and stalls the rebuilds of earlier blobs."""
     consortium, ledger = store
     monkeypatch.setattr(missing_shards, "find_confirming_holders", mock.AsyncMock(return_value=[4, 6]))
+    monkeypatch.setattr(missing_shards, "find_failed_repairers", mock.AsyncMock(return_value=[]))
     missing = missing_shards.MissingShards(None, consortium.consortium_id, 2)
     entries = [get_entry(ledger, 1, member) for member in ("member-00", "member-01")]
     first, second = (asyncio.run(missing.add_blob(ledger.head.config, entry)) for entry in entries)

@@ -59,6 +59,16 @@ class ReadForRebuild(Struct, frozen=True, tag="read_for_rebuild"):
     report: DamageReport
 
 
+class GetRebuildFailure(Struct, frozen=True, tag="get_rebuild_failure"):
+    """A question about a holder's latest attempt at a RebuildShard for that shard.
+
+    From a validator or a storage node. Reply: whether that attempt is recent, and has failed.
+    """
+
+    blob: Blob
+    shard_index: Unsigned
+
+
 class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
     """A request that a holder proves that it has stripes of a shard.
 
@@ -165,6 +175,7 @@ StorageRequest: TypeAlias = (
     | ReadModelSlice
     | RebuildShard
     | ReadForRebuild
+    | GetRebuildFailure
     | StoreRepairedShard
     | ChallengeShard
     | ChallengeParity

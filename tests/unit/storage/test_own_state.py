@@ -38,6 +38,10 @@ class WipedNode:
         monkeypatch.setattr(
             missing_shards, "find_confirming_holders", mock.AsyncMock(return_value=self.sources)
         )
+        self.failed_repairers = []
+        monkeypatch.setattr(
+            missing_shards, "find_failed_repairers", mock.AsyncMock(return_value=self.failed_repairers)
+        )
         monkeypatch.setattr(asyncio, "to_thread", mock.AsyncMock())
         self.node.estimate_ledger_time, self.validator_offset_ms = read_loop_time, 0
 
@@ -137,6 +141,11 @@ def test_node_precedes_the_validators_once_many_unreadable_blobs_regain_their_so
     monkeypatch.setattr(own_state, "MAX_BLOBS_PER_INTERVAL", 0.01)
     wiped.sources.clear()
     assert wiped.run_for_a_day(restore_sources, 1) == [("lost", 20)]
+
+
+def test_shards_whose_rebuild_one_member_blocks_cause_no_declaration(wiped):
+    wiped.failed_repairers.append(2)
+    assert wiped.run_for_a_day() == []
 
 
 def test_shards_without_enough_sources_cause_no_declaration(wiped):

@@ -5,19 +5,19 @@ Nobody can check a report of damage, so it must not entitle the reporter to the 
 
 import asyncio
 import time
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 
-from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
+from fedvault.errors import FedvaultError, IntegrityError, RefusedError, UnavailableError
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Tag
-from fedvault.formats.storage_requests import DamageReport, RebuildShard
+from fedvault.formats.storage_requests import DamageReport, GetRebuildFailure, RebuildShard
 from fedvault.ledger.repairers import is_former_reader, select_repairers
 from fedvault.network.server import Reply
 from fedvault.network.turns import run_outside_turns
 from fedvault.remote.transfers import MIN_TRANSFER_BYTES_PER_SECOND, compute_transfer_timeout
 from fedvault.services.reply_slots import acquire_reply_slot
 from fedvault.services.storage.access import authorize_rebuild
-from fedvault.services.storage.assignments import Assignment, Position
+from fedvault.services.storage.assignments import Assignment, Position, get_position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.shard_files import ShardImage
@@ -27,6 +27,8 @@ from fedvault.shards.hashes import verify_shard, verify_table
 
 # A request's timeout allows this long for the repairer's reads, unless their pacing needs longer.
 MAX_REBUILD_SECONDS = 40.0
+# A failed rebuild is reported for `lost_after_seconds`, but at least until the holder's next retries.
+MIN_FAILURE_SECONDS = 300.0
 
 
 class Restorer:
@@ -40,6 +42,8 @@ class Restorer:
         self._member_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         # The blobs that no repairer could rebuild, and of which at least one found the encoding invalid.
         self.possibly_invalid: set[Position] = set()
+        # By blob and shard index, oldest first: the time of the latest rebuild for a peer, if it has failed.
+        self._failure_times: OrderedDict[tuple[Position, int], float] = OrderedDict()
 
     async def _request_shard(self, assignment: Assignment, repairer_id: int) -> ShardImage:
         node, blob, shard_index = self._node, assignment.entry.blob, assignment.shard_index
@@ -108,7 +112,19 @@ class Restorer:
         cause = f"; last failure: {errors[-1]}" if errors else ""
         raise UnavailableError(f"none of the {len(repairers)} repairers of {description} succeeded{cause}")
 
+    def _discard_old_failures(self) -> None:
+        seconds = max(MIN_FAILURE_SECONDS, self._node.replica.config.storage.lost_after_seconds)
+        while self._failure_times and next(iter(self._failure_times.values())) < time.monotonic() - seconds:
+            self._failure_times.popitem(last=False)
+
+    def has_rebuild_failed(self, peer: Identity, request: GetRebuildFailure) -> bool:
+        if peer.role not in ("validator", "storage"):
+            raise RefusedError(f"{peer.name} may not ask about a storage node's rebuilds")
+        self._discard_old_failures()
+        return (get_position(request.blob.header), request.shard_index) in self._failure_times
+
     async def _rebuild_shard(self, assignment: Assignment, report: DamageReport) -> ShardImage:
+        key, images = (assignment.position, report.shard_index), None
         try:
             images = await self._rebuilder.obtain_shards(assignment, [report.shard_index], report)
         except InvalidBlobError:
@@ -116,6 +132,12 @@ class Restorer:
         except IntegrityError as error:
             # The caller takes the code `integrity` for an invalid blob, and this is only a source's fault.
             raise UnavailableError(str(error)) from None
+        finally:
+            self._failure_times.pop(key, None)
+            # A source that stalls until the request is cancelled also fails the rebuild.
+            if images is None:
+                self._failure_times[key] = time.monotonic()
+            self._discard_old_failures()
         return images[report.shard_index]
 
     async def answer_request(self, peer: Identity, request: RebuildShard) -> Reply:

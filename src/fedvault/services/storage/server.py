@@ -159,6 +159,8 @@ class StorageServer:
                 return await self._reads.read_shard(peer, request.request, request.report)
             case storage.RebuildShard():
                 return await self._repairer.jobs.restorer.answer_request(peer, request)
+            case storage.GetRebuildFailure():
+                return self._repairer.jobs.restorer.has_rebuild_failed(peer, request)
             case ExpectModel():
                 self._model_duties.expect_model(peer, request)
                 return None
