@@ -50,7 +50,8 @@ def compute_disk_costs(largest_header, round_count):
     file_counts = {
         "Disk for its updates": round_count * (uploads.MAX_UNCERTIFIED_SHARDS_PER_MEMBER + 1),
         "Disk for models": round_count * largest_header.code.shard_count,
-        "Disk for repaired shards": uploads.MAX_UNCOMMITTED_SHARDS_PER_MEMBER,
+        # A node keeps one repaired copy of the member's own shard of each update that fails a parity check.
+        "Disk for repaired shards": uploads.MAX_UNCOMMITTED_SHARDS_PER_MEMBER + round_count,
     }
     return {subject: count * compute_file_size(largest_header) for subject, count in file_counts.items()}
 

@@ -3,7 +3,6 @@
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 
 import pytest
 
@@ -20,7 +19,6 @@ from fedvault.runtime.loop import run_event_loop
 from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.restoration import Restorer
-from fedvault.services.storage.shard_files import ShardFiles
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.support.faulty_servers import (
@@ -30,6 +28,7 @@ from tests.support.faulty_servers import (
     start_faulty,
     wrap_method,
 )
+from tests.support.faulty_storage import discard_chunks
 from tests.support.node_states import read_declarers, run_round_until_uncached
 from tests.support.storage import (
     SMALL_CODE,
@@ -188,15 +187,6 @@ def test_blobs_whose_repair_one_member_blocks_get_no_node_declared_lost(create_c
     messages = [f"cannot repair round 1, member={member!r}" for member in cluster.members]
     wait_until(lambda: all(message in cluster.read_log(name) for message in messages))
     assert not run_event_loop(is_declaration_justified())
-
-
-def discard_chunks():
-    """Keep the hash tables, and take zeros for every chunk, so that the node never reports damage."""
-
-    @wrap_method(ShardFiles, "read")
-    def read_zeros(original, *arguments):
-        shard = original(*arguments)
-        return replace(shard, data=memoryview(bytes(len(shard.data))))
 
 
 @pytest.mark.parametrize(("member_count", "code"), [(6, SMALL_CODE), (4, {})])

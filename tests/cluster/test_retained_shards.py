@@ -13,6 +13,7 @@ from fedvault.services.storage.service import DATABASE_FILE_NAME
 from fedvault.services.storage.shard_files import ShardKey
 from tests.cluster.harness import wait_until
 from tests.support.faulty_servers import count_faults, record_fault, start_faulty, wrap_method
+from tests.support.faulty_storage import discard_chunks
 from tests.support.storage import SMALL_CODE, get_gauge, list_shard_files, locate_shards, set_node_states
 
 
@@ -73,6 +74,13 @@ def test_drained_node_keeps_a_shard_whose_new_holder_only_returns_the_drained_no
     assert path.exists()
 
 
+def fill_sender_limit(cluster, name, path, excess_count):
+    key = ShardKey.from_file_name(path.name)
+    with closing(AssignmentDatabase(cluster.get_data_directory(name) / DATABASE_FILE_NAME)) as database:
+        for index in range(collector.MAX_RETAINED_SHARDS_PER_SENDER + excess_count):
+            database.add_unassigned(key._replace(generation=index), 1, "sender", NEVER if index else 0)
+
+
 @pytest.mark.parametrize(
     ("excess_count", "wiped_count", "is_kept"), [(0, 1, True), (1, 1, False), (1, 3, True)]
 )
@@ -80,14 +88,37 @@ def test_unproven_copy_above_its_senders_limit_is_kept_only_if_it_cannot_be_rebu
     store, excess_count, wiped_count, is_kept
 ):
     holders, (name, path) = locate_shards(store, 0), plant_copy(store)
-    key = ShardKey.from_file_name(path.name)
-    with closing(AssignmentDatabase(store.get_data_directory(name) / DATABASE_FILE_NAME)) as database:
-        for index in range(collector.MAX_RETAINED_SHARDS_PER_SENDER + excess_count):
-            database.add_unassigned(key._replace(generation=index), 1, "sender", NEVER if index else 0)
+    fill_sender_limit(store, name, path, excess_count)
     store.wipe(*holders[:wiped_count])
     store.start(name)
     wait_for_decision(store, name, path)
     assert path.exists() == is_kept
+
+
+@pytest.mark.parametrize(("data_shards", "parity_shards"), [(3, 2), (2, 3)])
+def test_only_real_copy_is_kept_when_its_sender_exceeds_its_limit(create_cluster, data_shards, parity_shards):
+    """Over `parity_shards` holders confirm shards that they lack. With 2 + 3, they pass a parity check."""
+    code = {"data_shards": data_shards, "parity_shards": parity_shards}
+    store = create_cluster(6, storage_nodes=1, storage=code)
+    holders, (name, path) = locate_shards(store, 0), plant_copy(store)
+    fill_sender_limit(store, name, path, 1)
+    start_faulty(store, discard_chunks, holders[: parity_shards + 1])
+    store.start(name)
+    wait_for_decision(store, name, path)
+    assert path.exists()
+    store.stop(name)
+    with closing(AssignmentDatabase(store.get_data_directory(name) / DATABASE_FILE_NAME)) as database:
+        assert len(database.list_sender_shards("sender", 0)) == collector.MAX_RETAINED_SHARDS_PER_SENDER
+
+
+def test_only_the_latest_copy_of_an_unproven_shard_is_kept(store):
+    holders, (name, earlier_path) = locate_shards(store, 0), plant_copy(store, generation=8)
+    path = plant_copy(store, generation=9)[1]
+    start_faulty(store, discard_chunks, holders[:3])
+    store.start(name)
+    wait_until(lambda: not earlier_path.exists())
+    wait_for_decision(store, name, path)
+    assert path.exists()
 
 
 def test_file_of_an_unreachable_generation_is_collected(store):

@@ -8,11 +8,7 @@ import pytest
 from fedvault.formats.storage_requests import BlobName, ScanBlobs
 from fedvault.ledger.health import scan_blobs
 from fedvault.remote import missing_shards
-from fedvault.services.storage import collector
-from fedvault.services.storage.assignments import NEVER
-from fedvault.services.storage.shard_files import ShardKey
 from tests.known_issues.support import KnownIssueError, known_issue
-from tests.support.blocks import list_committed_blocks
 from tests.support.consortium import Consortium
 from tests.support.repair import (
     create_move,
@@ -21,7 +17,6 @@ from tests.support.repair import (
     create_update_on_nodes,
     get_entry,
 )
-from tests.support.storage_node import create_node
 
 
 @pytest.fixture
@@ -66,22 +61,3 @@ def test_blobs_that_a_stalled_restoration_has_not_reached_get_no_node_declared_l
     assert not first
     if second:
         raise KnownIssueError("two senders' blobs justify the declaration of a correct node")
-
-
-@known_issue
-def test_only_real_copy_is_kept_when_its_sender_exceeds_its_limit(store, tmp_path, monkeypatch):
-    """The shard's holder proves nothing, and the other holders' confirmations can be false."""
-    ledger, node = store[1], create_node(tmp_path, round_number=0)
-    node.replica.apply_blocks(list_committed_blocks(ledger, 1))
-    entry = get_entry(ledger, 1, "member-01")
-    key = ShardKey.from_blob(entry.blob, 0, 0)
-    node.files.get_path(key).parent.mkdir()
-    node.files.get_path(key).touch()
-    for index in range(collector.MAX_RETAINED_SHARDS_PER_SENDER + 1):
-        node.database.add_unassigned(key._replace(generation=index), 1, "sender", NEVER if index else 0)
-    node.fetch_entry = mock.AsyncMock(return_value=entry)
-    monkeypatch.setattr(collector, "verify_copy", mock.AsyncMock(return_value=False))
-    monkeypatch.setattr(collector, "find_confirming_holders", mock.AsyncMock(return_value=[4, 6]))
-    asyncio.run(collector.Collector(node).collect_garbage())
-    if not node.files.get_path(key).exists():
-        raise KnownIssueError("the copy goes to the trash on the word of data_shards holders")

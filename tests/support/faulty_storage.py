@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+from dataclasses import replace
 from pathlib import Path
 
 from fedvault.errors import IntegrityError, RefusedError
@@ -16,6 +17,7 @@ from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.relay import Relay
 from fedvault.services.storage.repairer_election import RepairerElection
 from fedvault.services.storage.restoration import Restorer
+from fedvault.services.storage.shard_files import ShardFiles
 from fedvault.services.storage.uploads import Uploads
 from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
 
@@ -114,6 +116,15 @@ def discard_shards(member=None):
         record_fault()
         uploads.end_upload(body)
         return uploads_arguments["node"].sign_receipt(claim)
+
+
+def discard_chunks():
+    """Keep the hash tables, and take zeros for every chunk, so that the node never reports damage."""
+
+    @wrap_method(ShardFiles, "read")
+    def read_zeros(original, *arguments):
+        shard = original(*arguments)
+        return replace(shard, data=memoryview(bytes(len(shard.data))))
 
 
 def never_declare_own_state():

@@ -285,6 +285,10 @@ class AssignmentDatabase(DatabaseFile):
         query = "INSERT INTO unassigned VALUES (?, ?, ?, ?, ?, ?, NULL, ?) ON CONFLICT DO NOTHING"
         self.execute(query, (*key, size, sender, check_at))
 
+    def clear_sender(self, key: ShardKey) -> None:
+        """Stop counting the file against the limits of its sender."""
+        self.execute(f"UPDATE unassigned SET sender = NULL WHERE {_KEY}", key)
+
     def put_unassigned_entry(self, entry: BlobEntry) -> None:
         """Record the blob's new entry with its files. After a move, that also makes them due for a check."""
         self.execute(

@@ -22,10 +22,17 @@ from fedvault.formats.state import BlobEntry
 from fedvault.ledger.repair import compute_next_generation
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.node_probes import find_confirming_holders
+from fedvault.remote.parity_checks import run_parity_check
 from fedvault.runtime.tasks import wait_uninterrupted
 from fedvault.services.storage.challenges import verify_copy
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, compute_file_size
+from fedvault.services.storage.shard_files import (
+    DamagedShardError,
+    ShardKey,
+    UnusableShardError,
+    compute_file_size,
+)
+from fedvault.shards.geometry import Geometry
 
 COLLECTION_INTERVAL_SECONDS = 2.0
 RETRY_SECONDS = 15.0
@@ -80,7 +87,7 @@ class Collector:
         """Return whether the certified shard in the file `key` is safe without that file.
 
         A lying member could otherwise fill the disk with shards that it never proves. So for a move that
-        never committed, and above a sender's limit, it suffices that the other holders can rebuild the shard.
+        never committed, and above a sender's limit, it suffices that the other holders pass a parity check.
         A file that was assigned to this node, or that it found on its disk, has no sender.
         """
         node = self._node
@@ -90,11 +97,32 @@ class Collector:
         is_uncommitted = key.generation > entry.generations[key.shard_index]
         if not is_uncommitted and self._database.count_sender_shards(key) <= MAX_RETAINED_SHARDS_PER_SENDER:
             return False
-        holder = entry.holders[key.shard_index]
+        holder, code = entry.holders[key.shard_index], entry.blob.header.code
         sources = await find_confirming_holders(
             node.pool, node.consortium_id, node.replica.config, entry, holder
         )
-        return len(sources) >= entry.blob.header.code.data_shards
+        if len(sources) < code.data_shards:
+            return False
+        # A confirmation can be false. So can a group's check if it has only liars, and a blob that needs this
+        # file has `parity_shards` other holders without their shards.
+        results = await run_parity_check(node.pool, node.replica.config, entry)
+        proven_count = sum(results.get(node_id, False) for node_id in sources)
+        if proven_count >= code.data_shards and proven_count > code.parity_shards:
+            return True
+        # One member's invalid blobs must not use up the correct repairers' limits. It can have each of its
+        # shards rebuilt many times, so only one generation stays.
+        self._database.clear_sender(key)
+        return await self._has_later_copy(key, entry)
+
+    async def _has_later_copy(self, key: ShardKey, entry: BlobEntry) -> bool:
+        """Return whether this node has an intact file of the same shard with a higher generation."""
+        latest = self._database.find_unassigned(key.round_id, key.shard_root, key.shard_index)
+        if latest is None or latest.key == key:
+            return False
+        with suppress(UnusableShardError):
+            await self._node.read_shard(entry.blob, latest.key, Geometry(entry.blob.header).stripes)
+            return True
+        return False
 
     def _retain_shard(self, key: ShardKey, entry: BlobEntry) -> None:
         node, holder = self._node, entry.holders[key.shard_index]
