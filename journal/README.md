@@ -606,3 +606,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1121](1121-exhausted-empty-starts.md) | A node's 17th empty start left it recovering | Holds |
 | [1122](1122-erasure-during-an-open-round.md) | An erasure leaves an interrupted upload until its round ends | Holds |
 | [1220](1220-shard-files-name-their-fingerprint.md) | An erasure missed uploads of the open round, and those on a node without its database | Holds |
+| [1200](1200-every-start-voids-receipts.md) | The ledger accepted the receipts of restored backups | Holds |
+| [1201](1201-parity-before-a-deletion.md) | False confirmations got a shard's only real copy deleted | Holds |
+| [1202](1202-idle-holders-take-over.md) | A repairer that worked only on other blobs delayed a blob by 2 hours | Holds |
+| [1203](1203-blocked-rebuilds.md) | A member that blocked repairs got a correct node declared lost | Holds |
+| [1204](1204-two-faults-that-no-check-excludes.md) | Two faults that no check excludes | Holds |
