@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.config import FormerReader
-from fedvault.formats.governance import AddAuditor, AddMember, SetParameters, SetRoles
+from fedvault.formats.governance import AddAuditor, AddMember, SetParameters, SetState
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.repairers import select_repairers
 from tests.known_issues.support import KnownIssueError, known_issue
@@ -58,7 +58,7 @@ def test_former_reader_repairs_no_update_that_it_can_decrypt():
 
 
 @known_issue
-def test_validators_alone_cannot_add_a_reader_of_the_trainers_updates():
+def test_validators_alone_cannot_add_a_reader_of_removed_trainers_updates():
     scenario, auditor = Scenario(), create_auditor("auditor-1")
     trainers = [
         replace(create_member(index, node_count=0), validator=None, aggregator=None, roles=("trainer",))
@@ -69,10 +69,8 @@ def test_validators_alone_cannot_add_a_reader_of_the_trainers_updates():
     scenario.commit_changes(AddAuditor(auditor))
     assert auditor not in scenario.config.auditors
 
-    removals = (SetRoles(item.name, removed=("trainer",)) for item in trainers)
+    removals = (SetState(item.name, "removed") for item in trainers)
     scenario.commit_changes(*removals, SetParameters(min_updates=5))
     scenario.commit_changes(AddAuditor(auditor))
-    scenario.commit_changes(*(SetRoles(item.name, ("trainer",)) for item in trainers))
     if auditor in scenario.config.auditors:
-        assert {item.name for item in trainers} <= scenario.config.trainers.keys()
-        raise KnownIssueError("the auditor reads the updates of six trainers that did not approve it")
+        raise KnownIssueError("the auditor reads the earlier updates of six trainers that did not approve it")

@@ -124,6 +124,41 @@ def _map_widened_tasks(config: Config, changes: Sequence[Change]) -> dict[str, C
     return widened
 
 
+def _list_unrepresented_trainers(config: Config) -> set[tuple[str, bytes]]:
+    """Return the name and admin key of each of the task's trainers that lacks the validator role."""
+    return {(name, item.admin_key) for name, item in config.trainers.items() if "validator" not in item.roles}
+
+
+def _map_tasks_with_changed_approvers(
+    config: Config, changes: Sequence[Change]
+) -> dict[str, Collection[str]]:
+    """Return the participants, with the suspended ones, of each task whose approvers `changes` alter.
+
+    That is a new participant next to trainers without the validator role, or a change of such a trainer's
+    participation or admin key. Otherwise the validators could choose who approves a later reader. A permanent
+    removal is exempt, so that trainers that are down or hostile cannot block a task.
+    """
+    before = _reinstate_trainers(config) if config.version > 2 else None
+    tasks = [item for item in before.list_tasks() if _list_unrepresented_trainers(item)] if before else []
+    try:
+        result = apply_changes(config, config, changes) if tasks else config
+    except FedvaultError:
+        return {}
+    after, changed = _reinstate_trainers(result), dict[str, Collection[str]]()
+    for item in tasks:
+        later = after.for_task(item.task.name)
+        missing = _list_unrepresented_trainers(item) - _list_unrepresented_trainers(later)
+        is_replaced = any(result.members_by_name[name].state != "removed" for name, _ in missing)
+        if is_replaced or _list_participants(later) - _list_participants(item):
+            changed[item.task.name] = item.trainers
+    return changed
+
+
+def _list_participants(config: Config) -> set[str]:
+    """Return the task's trainers in any state."""
+    return {name for name in config.weights if "trainer" in config.members_by_name[name].roles}
+
+
 def _create_tally(approvers: Iterable[str], eligible: Collection[str], threshold: int) -> Tally:
     return Tally([name for name in approvers if name in eligible], threshold)
 
@@ -140,4 +175,8 @@ def count_approvals(config: Config, changes: Sequence[Change], approvers: Sequen
     participants = {
         task: _create_tally(approvers, names, -(-2 * len(names) // 3)) for task, names in trainers.items()
     }
+    for task, names in _map_tasks_with_changed_approvers(config, changes).items():
+        # Of two trainers, one that has lost its admin key could otherwise never get another.
+        threshold = 1 if len(names) == 2 and task not in trainers else -(-2 * len(names) // 3)
+        participants[task] = _create_tally(approvers, names, threshold)
     return Approvals(_create_tally(approvers, config.voters, config.governance_threshold), participants)

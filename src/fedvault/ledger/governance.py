@@ -311,7 +311,8 @@ def apply_approval(transition: Transition, record: formats.ApprovalRecord) -> No
     if not count_approvals(transition.config, proposal.changes, [member.name]).has_approver(member.name):
         raise RefusedError(
             f"the approval of {member.name!r} does not count: it lacks the validator role, and trainers "
-            "approve only proposals that widen who can read updates or models of their tasks"
+            "approve only proposals that widen who can read updates or models of their tasks, or that change "
+            "who approves that"
         )
     budgets.GOVERNANCE_BYTES.charge(transition, member.name, budgets.measure_record(record))
     approved = replace(entry, approvers=(*entry.approvers, member.name))

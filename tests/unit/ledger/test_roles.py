@@ -59,7 +59,8 @@ def test_member_that_does_not_train_neither_submits_nor_delays_the_close(scenari
 
 
 def test_new_trainer_submits_from_the_next_round(scenario):
-    scenario.commit_changes(formats.SetRoles(NEUTRAL, added=("trainer",)))
+    scenario.commit(proposal := scenario.create_proposal(formats.SetRoles(NEUTRAL, added=("trainer",))))
+    scenario.approve(proposal, *range(1, 9))
     scenario.assert_refused(scenario.consortium.create_update(scenario.ledger.head, NEUTRAL))
     scenario.run_round()
     scenario.commit(scenario.consortium.create_update(scenario.ledger.head, NEUTRAL))
@@ -101,7 +102,9 @@ def test_validator_registration_needs_a_proof_and_replaces_no_validator(scenario
 
 def test_proposals_give_and_take_the_validator_role(scenario):
     register_validator(scenario)
-    scenario.commit_changes(formats.SetRoles(TRAINER, added=("storage", "validator")))
+    change = formats.SetRoles(TRAINER, added=("storage", "validator"))
+    scenario.commit(proposal := scenario.create_proposal(change))
+    scenario.approve(proposal, *range(1, 9))
     assert (scenario.state.epoch, list(scenario.config.voters)[-1]) == (1, TRAINER)
     scenario.commit(scenario.create_edit(TRAINER, *builders.list_node_additions(TRAINER, [0])))
     scenario.commit_changes(formats.SetRoles(NEUTRAL, removed=("validator",)))

@@ -71,8 +71,9 @@ def _format_status(status: "ProposalStatus") -> Iterator[str]:
         yield f"Approved by {len(status.approvers)} of {status.threshold}: {', '.join(status.approvers)}"
         for task, trainers in status.approvals.participants.items():
             yield (
-                f"It widens access to updates{describe_task(task)}. Approved by {len(trainers.approvers)} "
-                f"of {trainers.threshold} trainers: {', '.join(trainers.approvers)}"
+                f"It widens access to updates{describe_task(task)}, or changes who approves that. "
+                f"Approved by {len(trainers.approvers)} of {trainers.threshold} trainers: "
+                f"{', '.join(trainers.approvers)}"
             )
         if status.conflict:
             yield f"It cannot be executed: {status.conflict}."

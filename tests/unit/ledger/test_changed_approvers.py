@@ -1,0 +1,89 @@
+"""The validators alone cannot choose the trainers that approve a new reader, except by removing them."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.formats import governance as formats
+from fedvault.formats.config import TaskParticipant
+from fedvault.ledger.approvals import count_approvals
+from tests.support.consortium import create_member, get_key
+from tests.support.governance import build_task_creation, create_auditor
+from tests.support.ledger_scenario import Scenario
+
+TRAINERS = [f"member-{index:02}" for index in range(7, 13)]
+AUDITOR = create_auditor("auditor-1")
+FEWER_UPDATES = formats.SetParameters(min_updates=5)
+
+
+def create_trainer(index):
+    return replace(create_member(index, node_count=0), validator=None, aggregator=None, roles=("trainer",))
+
+
+def replace_admin_key(name):
+    return formats.EditOrganization(name, (formats.SetKey("admin", get_key(name, "other").public_key),))
+
+
+@pytest.fixture
+def scenario():
+    """7 members with every role, and 6 that only train. Two thirds of them are 9."""
+    scenario = Scenario()
+    scenario.commit_changes(*(formats.AddMember(create_trainer(index)) for index in range(7, 13)))
+    scenario.run_round()
+    return scenario
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        [*(formats.SetRoles(name, removed=("trainer",)) for name in TRAINERS), FEWER_UPDATES],
+        [formats.SetParticipants("default", removed=tuple(TRAINERS)), FEWER_UPDATES],
+        [replace_admin_key(name) for name in TRAINERS[:2]],
+        [formats.AddMember(create_trainer(13))],
+        [formats.AddMember(create_trainer(13)), formats.SetState("member-13", "suspended")],
+    ],
+)
+def test_change_of_the_approvers_needs_two_thirds_of_the_trainers(scenario, changes):
+    config = scenario.config
+    scenario.commit(proposal := scenario.create_proposal(*changes))
+    scenario.approve(proposal, *range(1, 8))
+    assert scenario.config is config
+    scenario.approve(proposal, 8)
+    assert scenario.config != config and not scenario.state.proposals
+
+
+def test_validators_alone_add_no_reader_after_taking_the_trainer_role_away(scenario):
+    removals = (formats.SetRoles(name, removed=("trainer",)) for name in TRAINERS)
+    scenario.commit_changes(*removals, FEWER_UPDATES)
+    scenario.commit_changes(formats.AddAuditor(AUDITOR))
+    assert AUDITOR not in scenario.config.auditors and scenario.config.trainers.keys() >= set(TRAINERS)
+
+
+def test_suspended_trainers_still_count(scenario):
+    scenario.commit_changes(*(formats.SetState(name, "suspended") for name in TRAINERS), FEWER_UPDATES)
+    config = scenario.config
+    assert len(config.trainers) == 7
+    scenario.commit(proposal := scenario.create_proposal(*map(replace_admin_key, TRAINERS)))
+    scenario.approve(proposal, *range(1, 7))
+    assert scenario.config is config
+
+
+def test_validators_alone_remove_trainers_that_are_down_and_then_admit_others(scenario):
+    scenario.commit_changes(*(formats.SetState(name, "removed") for name in TRAINERS), FEWER_UPDATES)
+    scenario.commit_changes(formats.AddMember(create_trainer(13)))
+    assert scenario.config.trainers.keys() == {*scenario.config.voters, "member-13"}
+
+
+def test_other_participant_of_two_approves_a_new_admin_key_but_no_new_participant(scenario):
+    creation = build_task_creation(scenario.ledger.head, "pair", TRAINERS[:2])
+    config = scenario.config.add_task(creation.config)
+
+    def get_threshold(change):
+        return count_approvals(config, [change], []).participants["pair"].threshold
+
+    assert get_threshold(replace_admin_key(TRAINERS[0])) == 1
+    assert get_threshold(formats.SetParticipants("pair", added=(TaskParticipant(TRAINERS[2], 1),))) == 2
+
+
+def test_version_2_asks_no_trainer(scenario):
+    config = replace(scenario.config, version=2)
+    assert not count_approvals(config, [replace_admin_key(TRAINERS[0])], []).participants
