@@ -611,3 +611,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1202](1202-idle-holders-take-over.md) | A repairer that worked only on other blobs delayed a blob by 2 hours | Holds |
 | [1203](1203-blocked-rebuilds.md) | A member that blocked repairs got a correct node declared lost | Holds |
 | [1204](1204-two-faults-that-no-check-excludes.md) | Two faults that no check excludes | Holds |
+| [1222](1222-trainers-approve-their-own-composition.md) | Validators alone chose the trainers that approve a new reader | Holds |
