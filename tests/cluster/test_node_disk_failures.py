@@ -1,6 +1,7 @@
 """A storage node keeps serving and checking its shards when its disk is unwritable, or a file unreadable."""
 
 import errno
+import json
 import os
 import resource
 import stat
@@ -17,6 +18,7 @@ from tests.support.storage import (
     list_shard_files,
     locate_shards,
     read_fingerprints,
+    set_node_states,
     wait_for_full_redundancy,
 )
 
@@ -73,6 +75,23 @@ def test_node_whose_log_has_no_reader_is_reported_and_takes_no_shard(create_clus
     assert cluster.get_status(name).state == "recovering"
     cluster.run_round()
     assert not any(name in locate_shards(cluster, 1, member) for member in ("", *cluster.members))
+
+
+def test_repair_reads_nodes_whose_logs_have_no_reader_and_their_lines_outlast_a_kill(create_cluster):
+    """The nodes with a working log have two shards too few, so any repairer reads one of the others."""
+    cluster = create_cluster()
+    cluster.run_round()
+    lost, *others = locate_shards(cluster, 1, "member-01")
+    names = others[: cluster.genesis.config.storage.code.parity_shards + 1]
+    cluster.kill(lost, *names)
+    spawn_faulty(cluster, close_log_reader, names, ())
+    set_node_states(cluster, [lost], "lost")
+    wait_until(lambda: lost not in locate_shards(cluster, 1, "member-01"), interval=0.5)
+    cluster.kill(*names)
+    paths = (path for name in names for path in cluster.get_data_directory(name).glob("access-*.log"))
+    events = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+    assert ("read", 1, "member-01") in {(item["message"], item["round"], item["member"]) for item in events}
+    assert all(item["key"].startswith("storage-") and item["process"] in names for item in events)
 
 
 def report_full_disk_while_trash_has_files(data_directory):

@@ -33,10 +33,10 @@ def test_member_that_runs_an_aggregator_replays_a_round(cluster):
 
 
 @known_issue
-def test_repair_reads_no_shard_without_a_line_in_the_access_log(monkeypatch):
+def test_repair_reads_no_shard_without_a_line_if_neither_log_nor_disk_takes_it(monkeypatch, tmp_path):
     config = create_genesis(4).config
     server = SimpleNamespace(handler=lambda call: Reply(None, b"shard"))
-    AccessLog(server, config, lambda: config)
+    AccessLog(server, config, lambda: config, data_directory=tmp_path / "missing")
     request = ReadShard(Blob(BlobHeader(1, "member-03", 1, config.storage.code), bytes(32)), 0, 0, 1, False)
     call = Call(config.nodes[0].endpoint.public_key, request, peer_address="127.0.0.1")
     read_descriptor, write_descriptor = os.pipe()
@@ -46,7 +46,9 @@ def test_repair_reads_no_shard_without_a_line_in_the_access_log(monkeypatch):
         handler.setLevel(logging.CRITICAL)
         patch.setattr(logging.root, "handlers", [handler])
         assert asyncio.run(server.handler(call)).body == b"shard"
-        raise KnownIssueError("the shard is sent, although the log has no reader")
+        raise KnownIssueError(
+            "the shard is sent, although neither the log nor the data directory takes its line"
+        )
 
 
 @known_issue

@@ -1,6 +1,7 @@
 """What a member can and cannot do to the access log."""
 
 import asyncio
+import json
 import logging
 import os
 
@@ -16,6 +17,7 @@ from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.storage_requests import DamageReport, ReadForRebuild, RebuildShard
 from fedvault.network.server import Call, Reply
 from fedvault.runtime import log_writer
+from fedvault.runtime.logs import JsonFormatter
 from fedvault.services import access_log
 from fedvault.services.validator.change_log import iterate_changes
 from tests.support.consortium import create_genesis, create_member
@@ -35,9 +37,11 @@ def create_read(round_id, stripe=0):
 class LoggedServer:
     """A server that answers every request with a body."""
 
-    def __init__(self, caplog, clock):
+    def __init__(self, caplog, clock, data_directory=None):
         self.config, self.released_count, self._caplog = CONFIG, 0, caplog
-        self.log = access_log.AccessLog(self, CONFIG, lambda: self.config, clock.read_time)
+        self.log = access_log.AccessLog(
+            self, CONFIG, lambda: self.config, clock.read_time, data_directory=data_directory
+        )
 
     async def handler(self, call):
         return Reply(None, b"bytes", self.release_reply)
@@ -179,3 +183,51 @@ async def test_only_repairs_read_while_the_log_would_lose_their_line(server, mon
     logging.root.handlers.pop()
     await server.read(FIRST.client_key, create_read(1))
     assert [event.key for event in server.list_events("read")] == ["storage-0", "client"]
+
+
+def read_backlog_files(directory):
+    lines = (line for path in directory.glob("access-*.log") for line in path.read_text().splitlines())
+    return [(entry["message"], entry["key"], entry["round"]) for entry in map(json.loads, lines)]
+
+
+@run_async
+async def test_repair_has_its_line_in_the_data_directory_while_the_log_fails(
+    caplog, clock, tmp_path, monkeypatch, failing_handler
+):
+    failing_handler.setFormatter(JsonFormatter("node"))
+    monkeypatch.setattr(logging.root, "handlers", [failing_handler])
+    server = LoggedServer(caplog, clock, tmp_path)
+    for round_number in (1, 2):
+        await server.read(FIRST.storage_nodes[0].endpoint.public_key, create_read(round_number))
+        server.log.end_period()
+    assert read_backlog_files(tmp_path) == [("read", "storage-0", 1), ("read", "storage-0", 2)]
+
+
+@pytest.mark.parametrize("drops_line", [False, True])
+@run_async
+async def test_line_for_a_stalled_log_is_in_a_file_until_the_log_has_it(
+    caplog, clock, tmp_path, monkeypatch, drops_line
+):
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor) as reader, open(write_descriptor, "w"):
+        handler = log_writer.NonBlockingHandler(write_descriptor)
+        handler.setFormatter(JsonFormatter("node"))
+        monkeypatch.setattr(logging.root, "handlers", [handler])
+        server = LoggedServer(caplog, clock, tmp_path)
+        access_log.logger.info("x" * 2**21)
+        await server.read(FIRST.client_key, create_read(1))
+        expected = [("read", "client", 1)]
+        if drops_line:
+            with monkeypatch.context() as patch:
+                patch.setattr(log_writer, "MAX_BACKLOG_BYTES", 2**20)
+                await server.read(FIRST.storage_nodes[0].endpoint.public_key, create_read(2))
+            expected.append(("read", "storage-0", 2))
+        server.log.end_period()
+        assert read_backlog_files(tmp_path) == expected
+
+        while json.loads(reader.readline())["message"] != ("lines_dropped" if drops_line else "read"):
+            pass
+        while handler.has_backlog:
+            handler.flush()
+        server.log.end_period()
+        assert read_backlog_files(tmp_path) == (expected if drops_line else [])

@@ -29,9 +29,13 @@ class NonBlockingHandler(logging.Handler):
             self._is_file = stat.S_ISREG(os.fstat(descriptor).st_mode)
         # A line stays in the backlog until it is written, so no later line overtakes it.
         self._backlog: deque[bytes] = deque()
-        self._backlog_bytes = self._dropped_count = 0
+        self._backlog_bytes = self._dropped_count = self.total_dropped_count = 0
         self._changed = threading.Condition()
         self._thread = threading.Thread(target=self._write_backlog, name="fedvault-log", daemon=True)
+
+    @property
+    def has_backlog(self) -> bool:
+        return bool(self._backlog)
 
     @property
     def is_full(self) -> bool:
@@ -45,7 +49,7 @@ class NonBlockingHandler(logging.Handler):
         poller.register(self._descriptor, 0)
         return self.is_full or bool(poller.poll(0))
 
-    def _encode_line(self, record: logging.LogRecord) -> bytes:
+    def encode_line(self, record: logging.LogRecord) -> bytes:
         return f"{self.format(record)}\n".encode(errors="backslashreplace")
 
     def _write_at_once(self, line: bytes) -> int:
@@ -65,10 +69,11 @@ class NonBlockingHandler(logging.Handler):
 
     def emit(self, record: logging.LogRecord) -> None:
         try:
-            line = self._encode_line(record)
+            line = self.encode_line(record)
             with self._changed:
                 if self.is_full:
                     self._dropped_count += 1
+                    self.total_dropped_count += 1
                 elif line := line[0 if self._backlog else self._write_at_once(line) :]:
                     self._append_line(line)
         except Exception:
@@ -94,7 +99,7 @@ class NonBlockingHandler(logging.Handler):
                 if self._dropped_count and not self.is_full:
                     record = logging.LogRecord(__name__, logging.ERROR, "", 0, "lines_dropped", None, None)
                     vars(record)["count"], self._dropped_count = self._dropped_count, 0
-                    self._append_line(self._encode_line(record))
+                    self._append_line(self.encode_line(record))
                 self._changed.notify_all()
 
     def flush(self) -> None:
@@ -103,9 +108,10 @@ class NonBlockingHandler(logging.Handler):
             self._changed.wait_for(lambda: not self._backlog, FLUSH_TIMEOUT_SECONDS)
 
 
+def list_log_handlers() -> list[NonBlockingHandler]:
+    return [handler for handler in logging.root.handlers if isinstance(handler, NonBlockingHandler)]
+
+
 def is_log_failing() -> bool:
     """Return whether this process's log would lose its next line."""
-    return any(
-        isinstance(handler, NonBlockingHandler) and handler.is_losing_lines
-        for handler in logging.root.handlers
-    )
+    return any(handler.is_losing_lines for handler in list_log_handlers())

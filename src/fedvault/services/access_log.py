@@ -1,7 +1,8 @@
 """The access log: who read which blob from a server, and whom it refused (journal/280).
 
-A read's line precedes its first byte, and a reader that needs too many lines waits. While the log would lose
-the line, reads are refused. Only those of a repair continue, so that a failed log costs no redundancy.
+A read's line precedes its first byte, and a reader that needs too many lines waits. A line that the log does
+not take at once also goes to a BacklogFile. While the log would lose the line, reads are refused. Only those
+of a repair continue, so that a failed log costs no redundancy.
 """
 
 import asyncio
@@ -12,6 +13,7 @@ from collections.abc import Awaitable, Callable, Hashable
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from fedvault.errors import FedvaultError, UnavailableError
@@ -22,6 +24,7 @@ from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.network.callbacks import run_callback
 from fedvault.network.server import Call, Reply, Server
 from fedvault.runtime.log_writer import is_log_failing
+from fedvault.services.access_backlog import BacklogFile
 
 # Within a period, a repeated read or refusal gets no further line.
 PERIOD_SECONDS = 60.0
@@ -84,6 +87,7 @@ class AccessLog:
     """A server's log of reads and refusals.
 
     Logs the refusals of `server`, and each of its replies that has a body. `run` must be running.
+    A server that sends blobs passes its `data_directory`, for the BacklogFile.
     """
 
     def __init__(
@@ -92,7 +96,10 @@ class AccessLog:
         genesis_config: Config,
         get_config: Callable[[], Config],
         read_clock: Callable[[], float] = time.monotonic,
+        *,
+        data_directory: Path | None = None,
     ) -> None:
+        self._backlog_file = BacklogFile(data_directory) if data_directory else None
         self._get_config, self._read_clock = get_config, read_clock
         self._config: Config | None = None
         # `_owners` includes the keys that the ledger has replaced, and those of suspended and removed
@@ -158,16 +165,19 @@ class AccessLog:
             check_log()
         self._logged_events.add(event)
         task, round_number, member, shard_root = blob
-        log_event(
-            "read",
+        fields = {
             **self._describe_peer(call.peer_key, call.peer_address),
-            blob="model" if member is None else "update",
-            task=task,
-            round=round_number,
-            member=member,
-            shard_root=shard_root and shard_root.hex(),
-            request=request_kind,
-        )
+            "blob": "model" if member is None else "update",
+            "task": task,
+            "round": round_number,
+            "member": member,
+            "shard_root": shard_root and shard_root.hex(),
+            "request": request_kind,
+        }
+        log_event("read", **fields)
+        if self._backlog_file:
+            record = logger.makeRecord(logger.name, logging.INFO, "", 0, "read", (), None, extra=fields)
+            self._backlog_file.save_if_unwritten(record)
 
     def log_refusal(self, peer_key: bytes, address: str, error: FedvaultError) -> None:
         if error.code not in _REFUSAL_CODES:
@@ -189,6 +199,8 @@ class AccessLog:
         for values in (self._logged_events, self._refusal_line_counts, self._unlogged_counts):
             values.clear()
         self.remember_keys(self._get_config())
+        if self._backlog_file:
+            self._backlog_file.delete_if_redundant()
 
     async def run(self) -> None:
         while True:

@@ -196,7 +196,9 @@ async def _serve(
     await run_server(
         server,
         identity,
-        AccessLog(server, home.genesis.config, lambda: ledger.head.config).run,
+        AccessLog(
+            server, home.genesis.config, lambda: ledger.head.config, data_directory=options.data_directory
+        ).run,
         identity.wait_for_replacement,
         partial(watch_workers, workers),
         aggregator.run,

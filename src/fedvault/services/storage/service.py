@@ -133,7 +133,12 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
             storage_server.server,
             identity,
             serve_shards,
-            AccessLog(storage_server.server, options.home.genesis.config, lambda: node.replica.config).run,
+            AccessLog(
+                storage_server.server,
+                options.home.genesis.config,
+                lambda: node.replica.config,
+                data_directory=options.data_directory,
+            ).run,
             check_writes=partial(_check_writes, node),
         )
     finally:
