@@ -612,3 +612,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1203](1203-blocked-rebuilds.md) | A member that blocked repairs got a correct node declared lost | Holds |
 | [1204](1204-two-faults-that-no-check-excludes.md) | Two faults that no check excludes | Holds |
 | [1222](1222-trainers-approve-their-own-composition.md) | Validators alone chose the trainers that approve a new reader | Holds |
+| [1221](1221-unwritten-access-lines.md) | A lost log or a kill lost lines of the access log | Holds |
