@@ -1,6 +1,7 @@
 """Background work yields to a round and still progresses. The clock is virtual."""
 
 import asyncio
+import itertools
 from collections import Counter
 from functools import partial
 
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 
 from fedvault.formats.state import UpdateEntry
 from fedvault.runtime.tasks import start_tasks
-from fedvault.services.storage.pacer import BURST_SECONDS, SHARES, Pacer
+from fedvault.services.storage.pacer import BURST_SECONDS, HANDSHAKE_COST_BYTES, SHARES, Pacer
 from tests.support.storage_node import create_node
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
@@ -73,10 +74,53 @@ def test_occasional_audit_read_of_a_shard_does_not_wait(node):
     assert run_in_virtual_time(read_shards())[1] == pytest.approx(25)
 
 
-def test_continuous_round_traffic_leaves_repair_a_tenth_of_the_rate(node):
+@pytest.mark.parametrize("work_class", ["repair", "restoration"])
+def test_continuous_round_traffic_leaves_repair_a_share(node, work_class):
     record_traffic = partial(node.pacer.record_round_traffic, UPDATE_BYTES)
-    step_count = count_steps(node, ["repair"] * 3, 160, record_traffic)["repair"]
-    assert step_count == pytest.approx(0.1 * 160 * NODE_RATE / STEP_BYTES, abs=1)
+    steps_per_task = count_steps(node, [work_class] * 3, 160, record_traffic)[work_class] / 3
+    assert 0.25 <= steps_per_task * STEP_SECONDS / 160 <= 0.3
+
+
+def test_repair_gets_8_percent_of_the_rate_in_every_burst(node):
+    """Each round has 28 s of traffic in 45 s, so the credit returns between them."""
+    seconds = itertools.count()
+
+    def record_traffic():
+        if next(seconds) % 45 < 27:
+            node.pacer.record_round_traffic(UPDATE_BYTES)
+
+    step_count = count_steps(node, ["repair"], 4 * 45, record_traffic)["repair"]
+    assert step_count == pytest.approx(4 * (0.08 * 28 * NODE_RATE / STEP_BYTES + 17 / STEP_SECONDS), abs=8)
+
+
+def test_credit_ends_also_for_a_caller_that_polls_late(node, clock):
+    pacer = Pacer(node.replica, node.organization, clock.read_time)
+    pacer.record_round_traffic(10**12)
+    assert pacer.take_budget("repair", 10**12) == 0
+    delays = []
+    for _ in range(41):
+        delays.append(pacer.take_budget("repair", 10**12))
+        clock.now += 1
+    assert all(delays[:40]) and delays[40] == 0
+
+
+@pytest.mark.parametrize("phase", ["open", "closed"])
+def test_restoration_yields_to_a_round_of_small_updates(node, clock, phase):
+    """Only restorations wait, and only for 2 s after the round's last change."""
+    node.replica.genesis = replace(node.genesis, update_length=500_000)
+    node.pacer = Pacer(node.replica, node.organization, clock.read_time)
+
+    def list_paced_classes():
+        take_budget = partial(node.pacer.take_budget, byte_count=HANDSHAKE_COST_BYTES)
+        return [name for name in SHARES if any(take_budget(name) for _ in range(100))]
+
+    assert list_paced_classes() == []
+    set_round(node, phase, 4)
+    clock.now += 1
+    assert list_paced_classes() == ["restoration"]
+    clock.now += 1
+    node.pacer.observe_ledger()
+    assert list_paced_classes() == []
 
 
 def measure_contention(node, record_traffic):
@@ -132,5 +176,5 @@ def test_rate_follows_the_declared_link(node):
     config = node.replica.config
     members = tuple(replace(member, link_mbit=100) for member in config.members)
     node.replica.config = replace(config, members=members)
-    counts = count_steps(node, ["repair"], 80, partial(node.pacer.record_round_traffic, UPDATE_BYTES))
-    assert counts["repair"] == pytest.approx(80 * SHARES["repair"] * NODE_RATE / 10 / STEP_BYTES, abs=1)
+    counts = count_steps(node, ["repair"], 40, partial(node.pacer.record_round_traffic, UPDATE_BYTES))
+    assert counts["repair"] == pytest.approx(40 * SHARES["repair"] * NODE_RATE / 10 / STEP_BYTES, abs=1)

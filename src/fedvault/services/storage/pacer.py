@@ -1,4 +1,4 @@
-"""Limits the rate of a node's background work while a round needs the links (journal/651).
+"""Limits the rate of a node's background work while a round needs the links (journal/651, journal/1260).
 
 The transfer scheduler's classes order only what the local link receives. This limit also protects the peers'
 uplinks, disks and CPUs, and a link whose connections are still in slow start.
@@ -21,9 +21,15 @@ WorkClass: TypeAlias = Literal["repair", "restoration", "audit", "maintenance"]
 
 # The part of the node's rate that each class gets during round traffic. A larger one would lengthen a
 # transfer that fills the link by more than 15%.
-SHARES: dict[WorkClass, float] = {"repair": 0.1, "restoration": 0.1, "audit": 0.1, "maintenance": 0.02}
+SHARES: dict[WorkClass, float] = {"repair": 0.08, "restoration": 0.08, "audit": 0.1, "maintenance": 0.02}
 # A class may use this much of its unused share at once. For audits it is a shard, so one read never waits.
 BURST_SECONDS: dict[WorkClass, float] = dict.fromkeys(SHARES, 0.0) | {"audit": 2.0}
+# Round traffic that never stops must not starve these classes, so each second of waiting costs one of credit.
+CREDITED_CLASSES: tuple[WorkClass, ...] = ("repair", "restoration")
+MAX_CREDIT_SECONDS, CREDIT_PER_SECOND = 40.0, 3.0
+# A round needs CPU time however small its updates are, and a restoration starts handshakes on every node.
+RESTORATION_YIELD_SECONDS = 2.0
+PEER_TIMEOUT_FACTOR = 1.6
 MIN_COST_BYTES = 10_000
 # A handshake costs as much CPU time as a transfer of this size.
 HANDSHAKE_COST_BYTES = 2**20
@@ -33,6 +39,29 @@ CONTENTION_FACTOR = 4.0
 BYTE_RATE_PER_MBIT = 10**6 / 8
 # The event loop rounds a shorter wait to none, and a new block can end the traffic during a longer one.
 MIN_WAIT_SECONDS, MAX_WAIT_SECONDS = 0.001, 0.1
+
+
+class _Credit:
+    """The seconds for which a class may still wait. Without any, it is exempt until it has all again."""
+
+    def __init__(self) -> None:
+        self._seconds = MAX_CREDIT_SECONDS
+        self._update_time = self._wait_end_time = self._exemption_end_time = -math.inf
+
+    def is_exempt(self, now: float) -> bool:
+        is_waiting = self._wait_end_time > self._update_time
+        waited_seconds = min(now, self._wait_end_time) - self._update_time if is_waiting else 0.0
+        gain = CREDIT_PER_SECOND * (now - self._update_time - waited_seconds)
+        self._seconds = min(MAX_CREDIT_SECONDS, max(0.0, self._seconds - waited_seconds) + gain)
+        self._update_time = now
+        if waited_seconds and not self._seconds:
+            self._wait_end_time = now
+            self._exemption_end_time = now + MAX_CREDIT_SECONDS / CREDIT_PER_SECOND
+        return now < self._exemption_end_time
+
+    def record_wait(self, end_time: float) -> None:
+        """The class waits from the last call of `is_exempt` until `end_time`."""
+        self._wait_end_time = end_time
 
 
 class Pacer:
@@ -45,7 +74,8 @@ class Pacer:
         self._queues: defaultdict[WorkClass, asyncio.Lock] = defaultdict(asyncio.Lock)
         # The time up to which each class has used its share.
         self._used_times = dict.fromkeys(SHARES, -math.inf)
-        self._traffic_end_time = -math.inf
+        self._credits = {work_class: _Credit() for work_class in CREDITED_CLASSES}
+        self._traffic_end_time = self._round_change_time = -math.inf
         # By task: its last state, and when the traffic that follows that state is expected to end.
         self._observed = {
             state.task: (state.selected_task, -math.inf) for state in replica.state.list_tasks()
@@ -71,6 +101,7 @@ class Pacer:
                 length = self._replica.genesis.get_definition(head.config).update_length
                 blob_count = len(state.round.updates) if state.round.phase == "closed" else 0
                 end_time = self._compute_end_time(max(1, blob_count) * length)
+                self._round_change_time = self._read_clock()
             self._observed[task] = state, end_time
 
     def compute_traffic_seconds(self) -> float:
@@ -78,23 +109,34 @@ class Pacer:
         end_time = max([self._traffic_end_time, *(end_time for _, end_time in self._observed.values())])
         return max(0.0, end_time - self._read_clock())
 
+    def _compute_contention_seconds(self, work_class: WorkClass) -> float:
+        seconds = self.compute_traffic_seconds()
+        if work_class == "restoration":
+            return max(seconds, self._round_change_time + RESTORATION_YIELD_SECONDS - self._read_clock())
+        return seconds
+
     def _compute_paced_seconds(self, work_class: WorkClass, byte_count: int, link_mbit: int) -> float:
         nodes = self._replica.config.members_by_name[self._organization].storage_nodes
         node_rate = link_mbit * BYTE_RATE_PER_MBIT / max(1, sum(node.state != "lost" for node in nodes))
         return max(byte_count, MIN_COST_BYTES) / (SHARES[work_class] * node_rate)
 
     def compute_peer_timeout(self, work_class: WorkClass, byte_count: int) -> float:
-        """Return twice the time that a peer on the median link needs for the work during round traffic."""
+        """Return over the time that a peer on the median link needs for the work during round traffic."""
         link_mbit = statistics.median_low(self._replica.config.link_rates.values())
-        return 2 * self._compute_paced_seconds(work_class, byte_count, link_mbit)
+        return PEER_TIMEOUT_FACTOR * self._compute_paced_seconds(work_class, byte_count, link_mbit)
 
     def take_budget(self, work_class: WorkClass, byte_count: int) -> float:
         """Return 0 if work on `byte_count` bytes may start now, or else the seconds until the next call."""
-        if not (traffic_seconds := self.compute_traffic_seconds()):
+        if not (traffic_seconds := self._compute_contention_seconds(work_class)):
             return 0.0
-        now = self._read_clock()
+        now, credit = self._read_clock(), self._credits.get(work_class)
+        if credit and credit.is_exempt(now):
+            self._used_times[work_class] = now
+            return 0.0
         used_time = max(self._used_times[work_class], now - BURST_SECONDS[work_class])
         if used_time > now:
+            if credit:
+                credit.record_wait(min(used_time, now + traffic_seconds))
             return max(MIN_WAIT_SECONDS, min(used_time - now, traffic_seconds, MAX_WAIT_SECONDS))
         link_mbit = self._replica.config.link_rates[self._organization]
         self._used_times[work_class] = used_time + self._compute_paced_seconds(
@@ -111,5 +153,5 @@ class Pacer:
         self, work_class: WorkClass, byte_count: int, max_seconds: float | None = None
     ) -> None:
         """Return when work on `byte_count` bytes may start, or after `max_seconds`."""
-        if self.compute_traffic_seconds():
+        if self._compute_contention_seconds(work_class):
             await wait_at_most(self._wait_in_queue(work_class, byte_count), max_seconds)
