@@ -154,14 +154,6 @@ PLANTED_BUGS = {
 
 # The generated scenarios reach these bugs rarely. These reach them within a few seeds.
 FOCUSED_SCENARIOS = {
-    "no_restart_rule": Scenario(
-        4,
-        3000,
-        (
-            DropMessages(0, ("NOTARIZE", "NULLIFY"), (0, 1, 2, 3)),
-            Crash(1, (3,), 10, "corrupt_log", "NOTARIZE"),
-        ),
-    ),
     "update_holders_unsigned": Scenario(4, 1500, behaviors={3: "rewriting"}),
     "model_holders_unsigned": Scenario(4, 1500, behaviors={3: "rewriting"}),
     "evidence_signatures_unchecked": Scenario(4, 1500, behaviors={3: "accusing"}),

@@ -34,6 +34,8 @@ SMALL_LIMITS = {
 SMALL_EPOCH_PAGES = {"fedvault.ledger.prover.MAX_EPOCH_PAGE_BYTES": 1}
 # Every second block of this many seeds also draws maintenance, small epoch pages and the ledger version.
 MAINTENANCE_SEED_BLOCK = 10_000
+# These seeds of every thousand also lose a vote log before the first commit.
+EARLY_LOSS_SEEDS = range(600, 700)
 
 
 @dataclass(frozen=True)
@@ -215,9 +217,28 @@ def _add_maintenance(scenario, generator):
     )
 
 
+def _add_early_loss(scenario, generator):
+    """The ledger then has no restart record that would show the validator's earlier start."""
+    indexes = range(scenario.validator_count)
+    receivers = tuple(sorted(generator.sample(indexes, generator.randint(1, len(indexes)))))
+    faults = (
+        DropMessages(0, tuple(generator.sample(MESSAGE_KINDS[:4], 2)), receivers),
+        Crash(
+            generator.randrange(100),
+            (generator.choice(indexes),),
+            generator.choice((0, 10, 100)),
+            generator.choice(("wipe", "corrupt_log")),
+            generator.choice((None, "NOTARIZE", "NULLIFY")),
+        ),
+    )
+    return replace(scenario, faults=tuple(sorted(faults + scenario.faults, key=lambda fault: fault.time_ms)))
+
+
 def generate_scenario(validator_count, seed):
     """A new kind of draw gets its own generator and seeds, so that the other seeds keep their scenarios."""
     scenario = _generate_faults(validator_count, seed)
+    if seed % 1000 in EARLY_LOSS_SEEDS:
+        scenario = _add_early_loss(scenario, random.Random(f"early_loss/{validator_count}/{seed}"))
     if seed // MAINTENANCE_SEED_BLOCK % 2 == 0:
         return scenario
     return _add_maintenance(scenario, random.Random(f"maintenance/{validator_count}/{seed}"))

@@ -20,6 +20,9 @@ SAMPLE = [
     (5, 0, 50),
     (6, 0, 50),
     (40, 2, 3),
+    # With the loss of a vote log before the first commit.
+    (4, 600, 700),
+    (7, 600, 625),
     # With maintenance and upgrades.
     *((4, first, first + 100) for first in range(10_000, 10_300, 100)),
     (5, 10_000, 10_025),
