@@ -1,5 +1,7 @@
 """run_flower_client signs only updates that the client trained from the parameters that it received."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 pytest.importorskip("flwr")
@@ -157,9 +159,29 @@ def test_client_is_called_once_per_round(cluster):
 
 
 @pytest.mark.parametrize("noise_scale", [0.0, 0.05])
-def test_client_that_repeats_its_direction_is_accepted(cluster, noise_scale):
+def test_client_that_repeats_its_direction_is_probed_once_and_accepted(cluster, noise_scale):
     generator = np.random.default_rng(0)
     flower_client = ElementwiseClient(lambda array: array + generator.normal(0.2, noise_scale, array.shape))
+    run_rounds(cluster, flower_client, 3, allow_unchecked_model=True)
+    assert flower_client.call_count == 4
+
+
+class OtherThreadClient(TrainingClient):
+    """A client whose PeftModel cannot be observed."""
+
+    def fit(self, parameters, config):
+        with ThreadPoolExecutor(1) as thread:
+            return thread.submit(super().fit, parameters, config).result()
+
+
+@pytest.mark.parametrize("load_count", [0, 1])
+def test_unchecked_client_that_ignores_the_parameters_is_refused(cluster, load_count):
+    flower_client = OtherThreadClient(load_count)
+    assert_refused(cluster, flower_client, "does not depend", load_count, allow_unchecked_model=True)
+
+
+def test_unchecked_client_whose_updates_are_nearest_to_the_parent_is_called_once_per_round(cluster):
+    flower_client = OtherThreadClient()
     run_rounds(cluster, flower_client, 3, allow_unchecked_model=True)
     assert flower_client.call_count == 3
 

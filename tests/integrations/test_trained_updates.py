@@ -165,6 +165,39 @@ class LazyLookaheadAdam(LookaheadAdam):
         return vars(self).setdefault("slow_weights", {}).setdefault(parameter, parameter.detach().clone())
 
 
+SLOW_WEIGHTS = {}
+
+
+def get_global_copy(parameter):
+    return SLOW_WEIGHTS.setdefault(parameter, parameter.detach().clone())
+
+
+class GlobalLookaheadAdam(LookaheadAdam):
+    """A LookaheadAdam whose method calls a function that keeps the slow weights in a global variable."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters)
+        SLOW_WEIGHTS.clear()
+
+    def get_slow_weights(self, parameter):
+        return get_global_copy(parameter)
+
+
+def create_global_lookahead(parameters):
+    """Its function reaches the slow weights through a module."""
+    optimizer = LookaheadAdam(parameters)
+    training.slow_weights = {parameter: parameter.detach().clone() for parameter in parameters}
+    optimizer.get_slow_weights = lambda parameter: training.slow_weights[parameter]
+    return optimizer
+
+
+def create_class_lookahead(parameters):
+    class ClassLookaheadAdam(LookaheadAdam):
+        get_slow_weights = {parameter: parameter.detach().clone() for parameter in parameters}.get
+
+    return ClassLookaheadAdam(parameters)
+
+
 def create_closure_lookahead(parameters):
     copies = {parameter: parameter.detach().clone() for parameter in parameters}
     optimizer = LookaheadAdam(parameters)
@@ -183,6 +216,9 @@ def create_nested_lookahead(parameters):
     [
         (create_closure_lookahead, "Adam.get_slow_weights has tensors"),
         (create_nested_lookahead, "Adam.average has tensors"),
+        (GlobalLookaheadAdam, r"GlobalLookaheadAdam\.\w+ has tensors"),
+        (create_global_lookahead, "Adam.get_slow_weights has tensors"),
+        (create_class_lookahead, "Adam.get_slow_weights has tensors"),
         (MasterWeightAdam, "other tensors than the adapter"),
         (AttributeLookaheadAdam, "Adam.get_slow_weights has tensors"),
         (LazyLookaheadAdam, "Adam.slow_weights has tensors"),
@@ -192,6 +228,18 @@ def test_inaccessible_copy_of_the_weights_is_refused(member, create_optimizer, m
     with pytest.raises(InvalidInputError, match=message):
         member.create_trainer(create_optimizer=create_optimizer).train()
     member.assert_trained_rounds(0)
+
+
+def test_global_tensors_that_the_optimizer_does_not_use_are_accepted(monkeypatch):
+    """The optimizer's methods use `self.state`, which has the name of the global variable."""
+    parameter = torch.nn.Parameter(torch.ones(4, 4))
+    monkeypatch.setitem(globals(), "state", [torch.ones(4, 4)])
+    monkeypatch.setitem(SLOW_WEIGHTS, "other", torch.ones(4, 4))
+    check_optimizer(LookaheadAdam([parameter]), [parameter])
+    with pytest.raises(InvalidInputError, match="get_copy has tensors"):
+        check_optimizer(
+            type("Other", (LookaheadAdam,), {"get_copy": get_global_copy})([parameter]), [parameter]
+        )
 
 
 @pytest.mark.parametrize("crash_step", [2, 3])

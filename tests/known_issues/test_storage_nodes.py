@@ -1,6 +1,5 @@
 """Known issues of the storage nodes' checks and background work."""
 
-
 from fedvault.services.storage.repairer_election import MAX_TERM_SECONDS
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.node_faults import find_first_vote_minute

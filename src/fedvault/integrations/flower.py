@@ -7,6 +7,7 @@ import time
 import tomllib
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack, closing, nullcontext, suppress
+from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Any
@@ -15,12 +16,12 @@ from fedvault.adapters.names import normalize_name, normalize_names
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
 from fedvault.client.results import Model
-from fedvault.errors import InvalidInputError
+from fedvault.errors import FedvaultError, InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.flower_messages import FlowerNode
 from fedvault.integrations.metrics import MetricNames, check_metric_names, select_metrics
 from fedvault.integrations.participant import Participant
-from fedvault.integrations.updates import RepeatedUpdateError, Tensors
+from fedvault.integrations.updates import RepeatedUpdateError, Tensors, check_dependence, is_nearest_to_parent
 from fedvault.runtime.arguments import check_arguments
 
 if _HAS_PEFT := find_spec("peft") is not None:
@@ -96,6 +97,8 @@ class _FlowerMember:
         self._evaluated_round: int | None = None
         self._pending_report: tuple[int, Mapping[str, float], int] | None = None
         self._step_seconds = 0.0
+        self._previous_update: Tensors | None = None
+        self._is_model_observed = self._is_dependence_checked = False
 
     def report_metrics(self, model: Model, names: Sequence[str]) -> None:
         """A report is permanent. If no PeftModel ran, it waits for a training call that passes its checks."""
@@ -148,7 +151,26 @@ class _FlowerMember:
         start_time = time.monotonic()
         update = self._call_train(config, start)
         self._step_seconds = (time.monotonic() - start_time) / steps if steps else 0.0
+        if not self._is_model_observed and self._needs_dependence_check(model, start, update):
+            _logger.info(
+                "round %d: training again to check that the client loads the model", model.next_round
+            )
+            check_dependence(partial(self._call_train, config), start, update)
+            self._is_dependence_checked = True
+        self._previous_update = update
         return update
+
+    def _needs_dependence_check(self, model: Model, start: Tensors, update: Tensors) -> bool:
+        """Return whether `update` may have started from other weights than `start`."""
+        if self._is_dependence_checked:
+            return False
+        previous = self._previous_update
+        try:
+            earlier_weights = [previous] if previous else self._participant.read_earlier_weights(model)
+        except FedvaultError as error:
+            _logger.warning("cannot read the weights of earlier rounds: %s", error)
+            return True
+        return not is_nearest_to_parent(update, start, earlier_weights)
 
     def _order_tensors(self, tensors: Tensors) -> Tensors:
         return {name: tensors[normalize_name(name)] for name in self._tensor_names}
@@ -159,7 +181,8 @@ class _FlowerMember:
         with observer.observe_models() if observer else nullcontext():
             tensors = self._node.train(self._order_tensors(start), config)
         update = PayloadLayout(spec).get_tensors(build_payload(tensors, spec))
-        if observer and observer.check_update(update):
+        self._is_model_observed = bool(observer and observer.check_update(update))
+        if observer and self._is_model_observed:
             return observer.remove_load_rounding(update)
         if not self._allow_unchecked_model:
             raise InvalidInputError(

@@ -1,11 +1,15 @@
 """Keeps a torch optimizer consistent with an adapter whose weights are replaced in each round."""
 
+import dis
 import gc
 import inspect
+import logging
+import sys
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from types import FrameType, FunctionType, ModuleType
+from pathlib import PurePath
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 from weakref import WeakSet
 
@@ -58,12 +62,46 @@ def check_optimizer(optimizer: Any, parameters: Sequence[Any], model_tensors: It
     _check_attributes(optimizer, parameters, model_tensors)
 
 
+def _is_library_module(name: object) -> bool:
+    """The global variables of installed packages, such as caches, have tensors of any model."""
+    path = PurePath(getattr(sys.modules.get(str(name)), "__file__", None) or "")
+    is_installed = not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
+    package = str(name).partition(".")[0]
+    return name != "__main__" and (is_installed or package in {*sys.stdlib_module_names, "fedvault", "torch"})
+
+
+def _list_namespaces(owner: Any) -> list[Any]:
+    """Return `vars` of a module, or of a class and its bases, except those of libraries."""
+    if issubclass(type(owner), type):
+        return [vars(base) for base in owner.__mro__ if not _is_library_module(base.__module__)]
+    is_own_module = issubclass(type(owner), ModuleType) and not _is_library_module(owner.__name__)
+    return [vars(owner)] if is_own_module else []
+
+
+def _list_used_globals(function: FunctionType) -> list[Any]:
+    """Return the global variables that `function` reads, also those of other modules and of classes."""
+    if _is_library_module(function.__globals__.get("__name__")):
+        return []
+    codes = [function.__code__]
+    for code in codes:
+        codes += [item for item in code.co_consts if isinstance(item, CodeType)]
+    loads = (item for code in codes for item in dis.get_instructions(code) if item.opname == "LOAD_GLOBAL")
+    values = [function.__globals__.get(item.argval) for item in loads]
+    names = {name for code in codes for name in code.co_names}
+    return values + [
+        namespace.get(name) for value in values for namespace in _list_namespaces(value) for name in names
+    ]
+
+
 def _list_references(item: Any) -> list[Any]:
-    """Return the items of a container, the variables of a closure, or the attributes of an object."""
+    """Return the items of a container, the variables of a function, or the attributes of an object."""
     if issubclass(type(item), FunctionType):
-        return [*(item.__closure__ or ()), item.__defaults__]
-    # Classes, modules and frames lead to every object of the process. Each optimizer has its own check.
-    if issubclass(type(item), type | ModuleType | FrameType | torch.Tensor | torch.optim.Optimizer):
+        return [*(item.__closure__ or ()), item.__defaults__, *_list_used_globals(item)]
+    # Classes, modules, frames and loggers lead to every object of the process.
+    if issubclass(type(item), type | ModuleType | FrameType | logging.Logger):
+        return []
+    # Each optimizer has its own check.
+    if issubclass(type(item), torch.Tensor | torch.optim.Optimizer):
         return []
     if type(item).__name__ in _REGISTRY_TYPE_NAMES and type(item).__module__.startswith("bitsandbytes."):
         return []
@@ -91,13 +129,14 @@ def _check_attributes(optimizer: Any, parameters: Sequence[Any], model_tensors: 
     for item in optimizers:
         # A hook may keep an average of the weights. HookMonitor checks that it changes none.
         attributes = {name: value for name, value in vars(item).items() if name not in HOOK_ATTRIBUTES}
-        for name, value in ({"step": type(item).step} | attributes).items():
+        members = [entry for namespace in _list_namespaces(type(item)) for entry in namespace.items()]
+        for name, value in [("step", type(item).step), *members, *attributes.items()]:
             addresses = {tensor.data_ptr() for tensor in _find_matrices(value) if tensor.shape in shapes}
             if not addresses <= known_addresses:
                 raise InvalidInputError(
                     f"{type(item).__name__}.{name} has tensors with the adapter's shapes outside "
-                    "optimizer.state, so they would not follow the global model or a rollback. Keep them in "
-                    "optimizer.state[parameter]"
+                    "optimizer.state, or uses a global variable that has, so they would not follow the "
+                    "global model or a rollback. Keep them in optimizer.state[parameter]"
                 )
 
 
