@@ -26,6 +26,7 @@ from tests.cluster.governance_support import (
     submit_shares,
 )
 from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
 
 
@@ -99,17 +100,40 @@ def test_aggregator_confirms_no_generation_with_a_wrong_round_key(cluster):
     assert request_confirmation(cluster, signing_key, honest, key).member == honest
 
 
-def test_round_ends_after_a_rollback_to_a_model_whose_key_no_aggregator_has(create_cluster):
-    cluster = create_cluster(rounds={"key_rotation_rounds": 1})
-    first, *_ = (cluster.run_round() for _ in range(4))
+def replace_aggregator_keys(cluster, run_round):
     for name in cluster.genesis.config.aggregators:
         cluster.run_cli("keys", "rotate", "aggregator-decryption", home=name)
-    cluster.run_round()
+    run_round()
     # Like aggregators that were appointed after round 1, they have none of its generations.
     for name in cluster.genesis.config.aggregators:
         home = Home(cluster.get_home(name))
         home.save_secrets("aggregator-decryption", home.load_secrets("aggregator-decryption")[-1:])
     cluster.restart(*cluster.list_names("aggregator"))
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_participant_shares_the_key_of_a_restored_model_before_it_trains(create_cluster, is_finished):
+    cluster, selection = create_cluster(rounds={"key_rotation_rounds": 1}), ("--task", "private")
+    expected = create_task(cluster, "private", *PARTICIPANT_OPTIONS).fingerprint
+    for _ in range(3):
+        cluster.run_round(PARTICIPANTS, "private")
+    replace_aggregator_keys(cluster, lambda: cluster.run_round(PARTICIPANTS, "private"))
+    execute_proposal(cluster, *selection, "--participant", OUTSIDER)
+    if is_finished:
+        execute_proposal(cluster, "--finish-task", "private")
+    execute_proposal(cluster, *selection, "--rollback", 0)
+    newcomer = cluster.get_client(OUTSIDER, "private")
+    with defer_timeouts_to_stage("keys sync"), pytest.raises(UnavailableError, match="fedvault keys sync"):
+        newcomer.get_model(timeout=1)
+    for client in (cluster.get_client(PARTICIPANTS[0], "private"), newcomer):
+        model = client.wait_for_parent(timeout=TIMEOUT)
+        assert (model.fingerprint, model.is_final) == (expected, is_finished)
+
+
+def test_round_ends_after_a_rollback_to_a_model_whose_key_no_aggregator_has(create_cluster):
+    cluster = create_cluster(rounds={"key_rotation_rounds": 1})
+    first, *_ = (cluster.run_round() for _ in range(4))
+    replace_aggregator_keys(cluster, cluster.run_round)
     execute_proposal(cluster, "--rollback", 1)
     for name in cluster.members:
         cluster.get_client(name).get_model()

@@ -18,8 +18,9 @@ from fedvault.home.directory import Home
 from fedvault.home.trusted_epochs import apply_trusted_epoch
 from fedvault.ledger.placement import select_nodes
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.key_sharing import KeySharer
 from fedvault.remote.keyring import Keyring
-from fedvault.remote.ledger_client import LedgerClient
+from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.new_models import connect_sources
 from fedvault.remote.shard_reader import ShardReader
 from fedvault.remote.shard_writer import rank_upload_nodes
@@ -177,6 +178,13 @@ class Session:
             await connect_sources(self.pool, dict.fromkeys(body_bytes, routes.slice_bytes))
             await asyncio.sleep(CONNECT_DELAY_SECONDS)
             await connect_sources(self.pool, body_bytes)
+
+    async def share_parent_key(self, head: Head) -> None:
+        """Give the key of a parent that may predate every aggregator to the readers that lack it."""
+        load_signing_keys = partial(self.home.load_signing_keys, "client")
+        # Every sender has the parent's key, so one whose shares are refused leaves them to the others.
+        with suppress(RefusedError):
+            await KeySharer(self.ledger, self.keyring, load_signing_keys).share_restored_key(head)
 
     def prepare_next_submission(self) -> None:
         """While the caller trains, connect to the storage nodes and map the first submission's buffers."""

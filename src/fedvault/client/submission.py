@@ -3,7 +3,6 @@
 import asyncio
 from contextlib import suppress
 from dataclasses import replace
-from functools import partial
 
 from fedvault.client.disclosure import (
     check_earlier_use,
@@ -52,7 +51,6 @@ from fedvault.home.signing_log import (
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.heads import Head
 from fedvault.remote.certification import UPLOAD_STAGE
-from fedvault.remote.key_sharing import KeySharer
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.stored_shards import is_blob_lost
 from fedvault.runtime.tasks import set_stage, start_tasks
@@ -114,7 +112,7 @@ class Submission:
                         continue
                     if await self.submit_kept_update():
                         continue
-                    await self._share_parent_key()
+                    await self.session.share_parent_key(self.head)
                     await asyncio.to_thread(record_sketch, self.session, self.update)
                     self.signed = await self.sign_update()
                     context = get_signing_context(self.head, state.member)
@@ -152,14 +150,6 @@ class Submission:
                 f"the update may have been certified, but the validators now refuse {member!r}: {error}"
             ) from error
         self.state = replace(self.state, is_confirmed=True, entry=entry)
-
-    async def _share_parent_key(self) -> None:
-        load_signing_keys = partial(self.session.home.load_signing_keys, "client")
-        # Every sender has the parent's key, so one whose shares are refused leaves them to the others.
-        with suppress(RefusedError):
-            await KeySharer(self.ledger, self.session.keyring, load_signing_keys).share_restored_key(
-                self.head
-            )
 
     def find_other_reservation(self) -> Reservation | None:
         """A home that has reserved the round for an update can submit only that one."""

@@ -5,6 +5,7 @@ from fedvault.client.progress import find_first_eligible_round, wait_with_progre
 from fedvault.client.results import Model
 from fedvault.client.session import Session
 from fedvault.errors import RefusedError
+from fedvault.formats.config import LEDGER_VERSION
 from fedvault.remote.ledger_client import Head
 
 
@@ -44,6 +45,9 @@ async def wait_for_parent(session: Session, min_round: int) -> Model:
             # A pause is the usual time for revocations, which the model must report.
             model = None
         elif model and model.has_quorum and _is_current_parent(head, model):
+            # Sharing would wait for the ledger's upgrade.
+            if head.config.version == LEDGER_VERSION:
+                await session.share_parent_key(head)
             session.prepare_next_submission()
             return model
         else:
