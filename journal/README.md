@@ -613,3 +613,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1204](1204-two-faults-that-no-check-excludes.md) | Two faults that no check excludes | Holds |
 | [1222](1222-trainers-approve-their-own-composition.md) | Validators alone chose the trainers that approve a new reader | Holds |
 | [1221](1221-unwritten-access-lines.md) | A lost log or a kill lost lines of the access log | Holds |
+| [1260](1260-credit-for-repair.md) | Repair under endless rounds, and restorations in small ones | Holds |
+| [1261](1261-early-loss-of-a-vote-log.md) | The generated seeds rarely lost a vote log before the first commit | Holds |
+| [1262](1262-copies-in-global-variables.md) | An optimizer's weights in a global variable, and an unchecked Flower client | Holds |
+| [1263](1263-key-of-a-restored-model.md) | A later participant waited for the key of a restored model | Holds |
+| [1264](1264-verdicts-on-weaker-tests-and-refusals.md) | Three tests that stay weaker, and five refusals that stay open | Holds |
