@@ -1,12 +1,10 @@
 """Known issues of validators that have lost their disks, or have old ones."""
 
 import asyncio
-import sqlite3
-from contextlib import closing, suppress
+from contextlib import suppress
 
 from fedvault.formats.blocks import Header
 from fedvault.formats.requests import ReadBarrier
-from fedvault.services.validator.ledger_database import CorruptDatabaseError, LedgerDatabase
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.simulation.node import copy_store
 from tests.simulation.recovery import lose_blocks, wait_for_commit
@@ -47,14 +45,3 @@ def test_isolated_founders_with_old_disks_and_old_homes_confirm_no_head(tmp_path
                 raise KnownIssueError(f"3 of 10 validators confirm a head of epoch {header.epoch}")
 
     run_scenario(tmp_path, scenario)
-
-
-@known_issue
-def test_running_validator_detects_a_lost_write(tmp_path):
-    with closing(LedgerDatabase(tmp_path / "ledger.sqlite")) as database, suppress(CorruptDatabaseError):
-        database.verify_history()
-        database.append([], {b"key": b"value"}, [], b"1")
-        with closing(sqlite3.connect(database.path, isolation_level=None)) as connection:
-            connection.execute("DELETE FROM history")
-        if database.read_value(b"key") is None:
-            raise KnownIssueError("a row that the disk has lost reads as absent")

@@ -1,12 +1,19 @@
 """A failed read of the ledger database is no damage, and a lost write is."""
 
+import asyncio
+import random
 import sqlite3
 from contextlib import closing
 
 import pytest
 
+from fedvault.errors import UnavailableError
+from fedvault.formats.requests import BlobQuery, RunQuery
+from fedvault.formats.state import BlobEntry
+from fedvault.ledger.chain import Ledger
 from fedvault.services.validator.data_directory import DATABASE_NAME
 from fedvault.services.validator.ledger_database import CorruptDatabaseError, LedgerDatabase
+from tests.support.consortium import Consortium
 from tests.support.validator_cluster import run_scenario
 
 LAST_BLOB_KEY = "SELECT max(key) FROM history WHERE key BETWEEN X'62' AND X'63'"
@@ -82,3 +89,106 @@ def test_rows_from_a_release_that_keeps_no_sum_are_no_damage(tmp_path):
     with closing(LedgerDatabase(path)) as database:
         database.verify_history()
         assert database.read_value(b"b") == b"2"
+
+
+def test_running_validator_detects_a_lost_write(tmp_path):
+    with closing(LedgerDatabase(tmp_path / DATABASE_NAME)) as database:
+        database.verify_history()
+        database.append([], {b"key": b"value"}, [], b"1")
+        execute_sql(database.path, "DELETE FROM history")
+        with pytest.raises(CorruptDatabaseError, match="missing or outdated"):
+            database.read_value(b"key")
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_reads_after_a_lost_write_are_correct_or_fail(tmp_path, seed):
+    """Even seeds lose an insertion, and odd ones a replacement. The table has hundreds of key ranges."""
+    generator, path = random.Random(seed), tmp_path / DATABASE_NAME
+    keys = [index.to_bytes(2) for index in range(3000)]
+
+    def create_rows(row_count):
+        return {key: generator.randbytes(900) for key in generator.sample(keys, row_count)}
+
+    append_rows(path, expected := create_rows(500), b"1")
+    with closing(LedgerDatabase(path)) as database, closing(sqlite3.connect(path)) as connection:
+        database.verify_history()
+        for row_count in (1500, *[20] * 20):
+            database.append([], rows := create_rows(row_count), [], b"2")
+            expected |= rows
+        assert database.scan_values(b"", b"\xff", len(keys)) == sorted(expected.items())
+        lost_key = generator.choice([key for key in keys if (key in expected) == seed % 2])
+        old_rows = connection.execute("SELECT * FROM history WHERE key = ?", (lost_key,)).fetchall()
+        database.append([], {lost_key: b"lost"}, [], b"3")
+        with connection:
+            connection.execute("DELETE FROM history WHERE key = ?", (lost_key,))
+            connection.executemany("INSERT INTO history VALUES (?, ?)", old_rows)
+        for read_rows in (
+            lambda: database.read_value(lost_key),
+            lambda: database.scan_values(b"", b"\xff", len(keys)),
+            lambda: database.scan_values(b"", lost_key + b"\0", len(keys)),
+            lambda: database.scan_values(lost_key, b"\xff", 1),
+            lambda: database.append([], {lost_key: b"next"}, [], b"4"),
+        ):
+            with pytest.raises(CorruptDatabaseError, match="missing or outdated"):
+                read_rows()
+        distant_key = keys[keys.index(lost_key) - len(keys) // 2]
+        assert database.read_value(distant_key) == expected.get(distant_key)
+
+
+def test_no_outdated_page_changes_a_read(tmp_path):
+    """Each page that a commit has changed gets its earlier content in turn, while the database is open."""
+    generator, path, page_size = random.Random(0), tmp_path / DATABASE_NAME, 4096
+    keys = [index.to_bytes(2) for index in range(600)]
+    old_rows, new_rows = (
+        {key: generator.randbytes(200) for key in generator.sample(keys, 300)} for _ in "ab"
+    )
+    append_rows(path, old_rows, b"1")
+    old_data, expected, error_count = path.read_bytes(), old_rows | new_rows, 0
+    append_rows(path, new_rows, b"2")
+    new_data = path.read_bytes()
+    for offset in range(page_size, len(old_data), page_size):
+        path.write_bytes(new_data)
+        with closing(LedgerDatabase(path)) as database:
+            database.verify_history()
+            with path.open("r+b") as file:
+                file.seek(offset)
+                file.write(old_data[offset : offset + page_size])
+            # Another connection's commit makes SQLite drop its cached pages.
+            execute_sql(path, "PRAGMA application_id = 1")
+            for key in keys:
+                try:
+                    assert database.read_value(key) == expected.get(key)
+                    expected_rows = sorted(item for item in expected.items() if item[0] >= key)[:5]
+                    assert database.scan_values(key, b"\xff", 5) == expected_rows
+                except CorruptDatabaseError:
+                    error_count += 1
+    assert error_count
+
+
+def test_running_validator_detects_the_loss_of_its_last_block(tmp_path):
+    consortium = Consortium()
+    with closing(LedgerDatabase(tmp_path / DATABASE_NAME)) as database:
+        database.verify_history()
+        ledger = Ledger(consortium.genesis, database)
+        consortium.commit(ledger, consortium.create_model(ledger.head))
+        assert len(list(database.read_blocks(0))) == 2
+        execute_sql(database.path, "DELETE FROM blocks WHERE height = 1")
+        with pytest.raises(CorruptDatabaseError, match="height=1 is missing"):
+            list(database.read_blocks(0))
+
+
+def test_running_validator_fetches_the_chain_again_after_a_lost_write(tmp_path):
+    async def scenario(cluster):
+        await cluster.run_round(0)
+        request = RunQuery(BlobQuery(1, "member-03"), cluster.ledger.head.state.record_count)
+        expected = await cluster.call(0, request, BlobEntry)
+        path = cluster.options[0].data_directory / DATABASE_NAME
+        execute_sql(path, f"DELETE FROM history WHERE key = ({LAST_BLOB_KEY})")
+        with pytest.raises(UnavailableError):
+            await cluster.call(0, request, BlobEntry | None)
+        while not list_discarded(cluster):
+            await asyncio.sleep(0.02)
+        await cluster.wait_until_ready(0)
+        assert await cluster.call(0, request, BlobEntry) == expected
+
+    run_scenario(tmp_path, scenario)

@@ -1,6 +1,7 @@
 """The committed ledger in SQLite: an implementation of `LedgerStore`."""
 
 import sqlite3
+import struct
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing
@@ -13,6 +14,7 @@ from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.formats.blocks import Block, EpochProof, Header
 from fedvault.formats.encoding import decode, decode_typed, encode
 from fedvault.runtime.files import create_empty_file
+from fedvault.services.validator.range_sums import RangeSums, RowSummary, is_oversized
 
 FORMAT_VERSION = 1
 BLOCK_PAGE_SIZE = 64
@@ -25,6 +27,10 @@ _MALFORMED_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 # 0.2 neither create nor update this table.
 _SUM_SCHEMA = (
     "CREATE TABLE IF NOT EXISTS history_sum (id INTEGER PRIMARY KEY CHECK (id = 0), data BLOB NOT NULL)"
+)
+_CHECKSUM_COLUMN = f"substr(CAST(value AS BLOB), 1, {CHECKSUM_SIZE})"
+_RANGE_QUERY = (
+    f"SELECT group_concat(hex({_CHECKSUM_COLUMN}), ''), total(length(value)), max(length(value)) FROM history"
 )
 _SCHEMA = f"""
 BEGIN;
@@ -99,7 +105,8 @@ class LedgerDatabase:
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        self._history_sum: int | None = None
+        self._range_sums: RangeSums | None = None
+        self._block_count = 0
         create_empty_file(path)
         try:
             self._connection = sqlite3.connect(path, isolation_level=None)
@@ -163,34 +170,67 @@ class LedgerDatabase:
         self._read_rows("SELECT key, value FROM history WHERE key < ? ORDER BY key DESC LIMIT 1", key)
         self._read_rows("SELECT key, value FROM history WHERE key >= ? ORDER BY key LIMIT 2", key)
 
+    def _iterate_summaries(self, condition: str = "", *parameters: bytes) -> Iterator[RowSummary]:
+        columns = f"CAST(key AS BLOB), {_CHECKSUM_COLUMN}, length(value)"
+        try:
+            for key, checksum, size in self._connection.execute(
+                f"SELECT {columns} FROM history {condition} ORDER BY key", parameters
+            ):
+                yield key or b"", int.from_bytes(checksum or b""), size or 0
+        except sqlite3.DatabaseError as error:
+            raise self._translate_error(error) from error
+
+    def _verify_range(self, key: bytes) -> None:
+        """Verify that no row of `history` in the range with `key` is missing or outdated.
+
+        Call it after the read that it covers: a lost write can appear whenever a cache drops its page.
+        """
+        if (range_sums := self._range_sums) is None:
+            return
+        start, end = range_sums.find_range(key)
+        condition = "WHERE key >= ?" if end is None else "WHERE key >= ? AND key < ?"
+        bounds = (start,) if end is None else (start, end)
+        ((text, byte_count, max_row_bytes),) = self._run_query(f"{_RANGE_QUERY} {condition}", *bounds)
+        data = bytes.fromhex((text or b"").decode())
+        checksums = struct.unpack_from(f">{len(data) // CHECKSUM_SIZE}I", data)
+        if sum(checksums) != range_sums.get_sum(start):
+            raise CorruptDatabaseError(f"{self.path}: rows from key={start!r} are missing or outdated")
+        if is_oversized(len(checksums), int(byte_count), max_row_bytes or 0):
+            range_sums.split_range(start, self._iterate_summaries(condition, *bounds))
+
     def verify_history(self) -> None:
-        """Compare the table `history` with its stored sum, which every later `append` updates.
+        """Compare the table `history` with its stored sum. Every later read verifies the sum of its range.
 
         A page whose write the disk has lost has valid checksums in its rows, and only changes their sum.
         """
-        try:
-            rows = self._connection.execute(
-                f"SELECT substr(CAST(value AS BLOB), 1, {CHECKSUM_SIZE}) FROM history"
-            )
-            history_sum = sum(_get_checksum(checksum or b"") for (checksum,) in rows)
-        except sqlite3.DatabaseError as error:
-            raise self._translate_error(error) from error
+        range_sums = RangeSums(self._iterate_summaries())
         self._run_query(_SUM_SCHEMA)
         for _, data in self._read_rows("SELECT id, data FROM history_sum"):
             stored_sum, checkpoint_checksum = decode(data, tuple[int, int])
-            if checkpoint_checksum == zlib.crc32(self.read_checkpoint() or b"") and stored_sum != history_sum:
+            is_current = checkpoint_checksum == zlib.crc32(self.read_checkpoint() or b"")
+            if is_current and stored_sum != range_sums.total:
                 raise CorruptDatabaseError(f"{self.path}: rows of the table history are missing or outdated")
-        self._history_sum = history_sum
+        self._range_sums = range_sums
+        ((self._block_count,),) = self._run_query("SELECT coalesce(max(height) + 1, 0) FROM blocks")
 
     def read_value(self, key: bytes) -> bytes | None:
-        if rows := self._read_rows("SELECT key, value FROM history WHERE key = ?", key):
+        rows = self._read_rows("SELECT key, value FROM history WHERE key = ?", key)
+        self._verify_range(key)
+        if rows:
             return rows[0][1]
         self._check_neighbors(key)
         return None
 
     def scan_values(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         query = "SELECT key, value FROM history WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
-        rows = self._read_rows(query, start, end, limit)
+        rows: list[tuple[bytes, bytes]] = []
+        next_key = start
+        # One query across ranges could read an outdated page's copies of rows that have moved to another page.
+        while next_key < end and len(rows) < limit:
+            range_end = self._range_sums.find_range(next_key)[1] if self._range_sums else None
+            first_key, next_key = next_key, min(range_end or end, end)
+            rows += self._read_rows(query, first_key, next_key, limit - len(rows))
+            self._verify_range(first_key)
         self._check_neighbors(start)
         if rows:
             self._check_neighbors(rows[-1][0])
@@ -206,6 +246,8 @@ class LedgerDatabase:
                 yield data
                 next_height += 1
             page_size = min(2 * page_size, BLOCK_PAGE_SIZE)
+        if next_height < self._block_count:
+            raise CorruptDatabaseError(f"{self.path}: the block at height={next_height} is missing")
 
     def find_height(self, ledger_index: int) -> int:
         # The column first_index has no checksum, so the block's own header must confirm it.
@@ -234,17 +276,16 @@ class LedgerDatabase:
         checkpoint: bytes,
     ) -> None:
         connection = self._connection
-        sum_change = 0
+        history_rows = [(key, _add_checksum(key, value)) for key, value in writes.items()]
+        sum_changes = {key: _get_checksum(data) for key, data in history_rows}
         for key in writes:
             # A row that a damaged key misplaces would hide that key from `_check_neighbors`.
             if (old_value := self.read_value(key)) is not None:
-                sum_change -= _get_checksum(_add_checksum(key, old_value))
+                sum_changes[key] -= _get_checksum(_add_checksum(key, old_value))
         block_rows = [
             (block.header.height, block.header.first_index, _add_checksum(block.header.height, encode(block)))
             for block in blocks
         ]
-        history_rows = [(key, _add_checksum(key, value)) for key, value in writes.items()]
-        sum_change += sum(_get_checksum(data) for _, data in history_rows)
         epoch_rows = [
             (proof.commit.header.epoch, _add_checksum(proof.commit.header.epoch, encode(proof)))
             for proof in epoch_proofs
@@ -257,10 +298,13 @@ class LedgerDatabase:
             connection.execute(
                 "INSERT OR REPLACE INTO checkpoint VALUES (0, ?)", (_add_checksum(0, checkpoint),)
             )
-            if self._history_sum is not None:
-                self._history_sum += sum_change
-                data = _add_checksum(0, encode((self._history_sum, zlib.crc32(checkpoint))))
+            if self._range_sums is not None:
+                for key, change in sum_changes.items():
+                    self._range_sums.add_change(key, change)
+                data = _add_checksum(0, encode((self._range_sums.total, zlib.crc32(checkpoint))))
                 connection.execute("INSERT OR REPLACE INTO history_sum VALUES (0, ?)", (data,))
             connection.execute("COMMIT")
         except sqlite3.DatabaseError as error:
             raise self._translate_error(error) from error
+        if blocks:
+            self._block_count = blocks[-1].header.height + 1
