@@ -2,8 +2,7 @@
 
 import math
 import secrets
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -32,6 +31,7 @@ from fedvault.ledger.descriptions import describe_change
 from fedvault.ledger.fitted_thresholds import fit_thresholds, map_thresholds
 from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_open_proposals
 from fedvault.ledger.governance_changes import apply_changes
+from fedvault.ledger.refusals import ExitRefusalError
 from fedvault.ledger.risks import list_restorations, list_task_finishes
 from fedvault.remote.keyring import fetch_auditor_access
 from fedvault.remote.ledger_client import Head, LedgerClient
@@ -221,25 +221,21 @@ def _is_same_proposal(submitted: Record, committed: Record) -> bool:
     return getattr(submitted, "proposal", None) == getattr(committed, "proposal", None)
 
 
-@contextmanager
-def _explain_own_exit(name: str, proposal: formats.Proposal) -> Iterator[None]:
-    """The approval that executes a member's own exit also ends its access to the result."""
-    try:
-        yield
-    except RefusedError as error:
-        if {formats.SetState(name, "suspended"), formats.SetState(name, "removed")}.isdisjoint(
-            proposal.changes
-        ):
-            raise
-        raise RefusedError(
-            f"the validators refuse {name!r}, as they do once this proposal is executed: {error}", error.code
-        ) from error
-
-
 async def approve_proposal(session: Session, number: int) -> ProposalStatus:
     """Return once the approval counts or the proposal is executed; raise RefusedError if it is closed."""
-    ledger, name = session.ledger, session.home.name
-    status = await get_proposal(ledger, number)
+    status = await get_proposal(session.ledger, number)
+    try:
+        return await _submit_approval(session, status)
+    except ExitRefusalError as error:
+        # The execution of this member's own exit ends its access to the ledger, so the refusal reports it.
+        if error.proposal_digest != status.proposal.compute_digest():
+            raise
+        no_approvals = Approvals(Tally([], status.threshold), {})
+        return ProposalStatus(number, status.proposal, "executed", no_approvals, error.executed_index)
+
+
+async def _submit_approval(session: Session, status: ProposalStatus) -> ProposalStatus:
+    ledger, name, number = session.ledger, session.home.name, status.number
     while True:
         if status.state == "closed":
             raise RefusedError(f"proposal {number} has been withdrawn or has expired", "not_found")
@@ -253,13 +249,12 @@ async def approve_proposal(session: Session, number: int) -> ProposalStatus:
         key = load_admin_key(session.home, ledger.head.config)
         signature = key.sign(Tag.APPROVAL, session.genesis.consortium_id, status.proposal)
         record = formats.ApprovalRecord(status.proposal, name, signature)
-        with _explain_own_exit(name, status.proposal):
-            proof = await ledger.submit_record(record, _is_same_proposal)
-            # An execution is final, so it needs no read barrier, for which its new validators may be too few.
-            status = await _get_status(ledger, await ledger.wait_for_head(proof.header.height), number)
-            if status.state != "executed":
-                # The reply may prove another member's approval, so only a current status shows this one.
-                status = await get_proposal(ledger, number)
+        proof = await ledger.submit_record(record, _is_same_proposal)
+        # An execution is final, so it needs no read barrier, for which its new validators may be too few.
+        status = await _get_status(ledger, await ledger.wait_for_head(proof.header.height), number)
+        if status.state != "executed":
+            # The reply may prove another member's approval, so only a current status shows this one.
+            status = await get_proposal(ledger, number)
 
 
 async def withdraw_proposal(session: Session, number: int) -> ProposalStatus:

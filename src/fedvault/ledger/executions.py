@@ -60,12 +60,18 @@ def _iterate_organization_values(organization: Organization) -> Iterator[tuple[s
         yield "aggregator machines", organization.aggregator and organization.aggregator.other_addresses
 
 
+def _format_value_name(name: str, organization: str) -> str:
+    return f"the {name} of {organization}"
+
+
 def _map_values(config: Config) -> dict[str, object]:
     storage = asdict(config.storage)
     values = asdict(storage.pop("code")) | storage | {"the setting aggregators": config.members_aggregate}
     values |= {f"the aggregator role of {name}": True for name in config.aggregators}
     for item in config.organizations:
-        values |= {f"the {name} of {item.name}": value for name, value in _iterate_organization_values(item)}
+        values |= {
+            _format_value_name(name, item.name): value for name, value in _iterate_organization_values(item)
+        }
     for task in config.list_tasks():
         values.update(_iterate_task_values(task))
     return values
@@ -94,6 +100,12 @@ def iterate_executions(tables: Tables, first_index: int) -> Iterator[ExecutionEn
         assert entry
         yield entry
         ledger_index = entry.previous_index
+
+
+def find_state_change(tables: Tables, organization: str) -> int | None:
+    """Return the ledger index of the latest execution that changed the state of `organization`."""
+    name = _format_value_name("state", organization)
+    return next((entry.ledger_index for entry in iterate_executions(tables, 0) if name in entry.names), None)
 
 
 def record_upgrade(tables: Tables, ledger_index: int) -> None:

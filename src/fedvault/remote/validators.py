@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
-from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, is_key_refusal
+from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, ExitRefusalError, find_agreed_exit, is_key_refusal
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool, UnexpectedServerKeyError
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import cancel_tasks, set_timeout_cause, start_background_task
@@ -79,7 +79,20 @@ class _Refusals:
                     len(names := [name for name in members if self._codes.get(name) == code])
                     >= required_count
                 ):
-                    raise type(error)(self._merge_messages(names, len(members)), error.code)
+                    raise self._merge_errors(error, names, len(members))
+
+    def _merge_errors(
+        self, error: FedvaultError, names: Sequence[str], validator_count: int
+    ) -> FedvaultError:
+        message = self._merge_messages(names, validator_count)
+        messages = [self._messages[name] for name in names]
+        agreed_exit = find_agreed_exit(messages, compute_fault_limit(validator_count))
+        # Another refusal may quote a member's text, and so any description.
+        if agreed_exit and is_key_refusal(error):
+            exit_error = ExitRefusalError(message, error.code)
+            exit_error.proposal_digest, exit_error.executed_index = agreed_exit
+            return exit_error
+        return type(error)(message, error.code)
 
     def _merge_messages(self, names: Sequence[str], validator_count: int) -> str:
         """Return a message that more than f of the validators `names` sent, or else each with its senders."""

@@ -3,7 +3,7 @@
 import pytest
 
 from fedvault.errors import RefusedError
-from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, RefusalCause
+from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, ExitRefusalError, RefusalCause, describe_exit
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.validators import ValidatorPool
 from tests.support.consortium import create_genesis, get_key
@@ -60,3 +60,11 @@ def test_message_of_one_validator_is_attributed_to_it():
     first, second = str(error).splitlines()[1:]
     assert (error.code, first) == ("replay", "according to member-00: it is a replay")
     assert second.startswith("according to member-") and second.endswith(": delete your home")
+
+
+def test_refusal_reports_an_execution_only_if_a_correct_validator_names_its_proposal():
+    true_message = RefusalCause.SUSPENDED + describe_exit(17, bytes(32))
+    false_message = "\n".join([RefusalCause.SUSPENDED + describe_exit(5, bytes([1] * 32))] * 3)
+    error = raise_refusals([false_message, *(f"address {index}: {true_message}" for index in range(3))])
+    assert (error.proposal_digest, error.executed_index) == (bytes(32), 17)
+    assert not isinstance(raise_refusals([false_message, *[RefusalCause.REMOVED] * 3]), ExitRefusalError)

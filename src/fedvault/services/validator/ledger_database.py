@@ -225,7 +225,7 @@ class LedgerDatabase:
         query = "SELECT key, value FROM history WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
         rows: list[tuple[bytes, bytes]] = []
         next_key = start
-        # One query across ranges could read an outdated page's copies of rows that have moved to another page.
+        # One query across ranges could read an outdated page's copies of rows that another page now has.
         while next_key < end and len(rows) < limit:
             range_end = self._range_sums.find_range(next_key)[1] if self._range_sums else None
             first_key, next_key = next_key, min(range_end or end, end)

@@ -7,7 +7,7 @@ import secrets
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, closing, suppress
-from functools import partial
+from functools import cache, partial
 
 from fedvault.consensus.events import MessageReceived
 from fedvault.consensus.messages import Envelope, compute_envelope_capacity
@@ -42,6 +42,7 @@ from fedvault.services.validator.bootstrap import fetch_blocks_when_stalled
 from fedvault.services.validator.change_log import log_commits
 from fedvault.services.validator.driver import ReplicaDriver, get_time_ms
 from fedvault.services.validator.epoch_offers import OFFER_IDENTITY, EpochExchange, OfferEpochs
+from fedvault.services.validator.exit_lookup import read_exit_description
 from fedvault.services.validator.first_log import initialize_newcomer
 from fedvault.services.validator.known_epochs import KnownEpochs
 from fedvault.services.validator.ledger_database import (
@@ -170,6 +171,8 @@ class Validator:
         self._storage = StorageMonitor(ledger, self._queries, self.identity.key, self._driver.submit_record)
         self._database_failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._access = RetiredNodeAccess(ledger)
+        # A refused key may connect often, and each lookup reads the executions since its owner's exit.
+        self._read_exit_description = cache(partial(read_exit_description, ledger))
         self._server = Server(
             self.identity.key,
             self._handle_call,
@@ -201,17 +204,30 @@ class Validator:
                     self._exchange.list_addresses,
                 ),
                 self._exchange.run,
+                self._access.run,
             )
 
     def _find_identity(self, key: bytes) -> Identity | None:
         if key == self._exchange.offer_key.public_key:
             return OFFER_IDENTITY
-        return self._access.find_identity(key)
+        try:
+            return self._access.find_identity(key)
+        except CorruptDatabaseError as error:
+            self._report_corruption(error)
+            return None
 
     def _explain_refusal(self, key: bytes) -> str:
-        if self._replica.may_admit_key(key):
+        if self._replica.may_admit_key(key) or self._database_failure.done():
             return UNCONFIRMED_REFUSAL
-        return explain_refusal(self._ledger.head.config, key)
+        try:
+            return explain_refusal(self._ledger.head.config, key, self._read_exit_description)
+        except CorruptDatabaseError as error:
+            self._report_corruption(error)
+            return UNCONFIRMED_REFUSAL
+
+    def _report_corruption(self, error: CorruptDatabaseError) -> None:
+        if not self._database_failure.done():
+            self._database_failure.set_exception(error)
 
     def _handle_commit(self, snapshots: Sequence[Snapshot]) -> None:
         self._queries.notify_commit()
@@ -223,6 +239,7 @@ class Validator:
         if config is not self._config:
             self._config = config
             self._peers.set_config(config)
+            self._read_exit_description.cache_clear()
         self.identity.notify_commit()
 
     def _handle_call(self, call: Call) -> requests.Status | Header | int | Awaitable[object] | None:
@@ -297,6 +314,5 @@ class Validator:
                 case _:
                     return await self._queries.answer(request)
         except CorruptDatabaseError as error:
-            if not self._database_failure.done():
-                self._database_failure.set_exception(error)
+            self._report_corruption(error)
             raise UnavailableError("the validator's database is corrupt") from error
