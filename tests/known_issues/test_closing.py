@@ -22,12 +22,12 @@ def is_closed_with_two_usable_updates(has_revoked_update):
         harness.commit(update := harness.create_update(0))
         harness.commit(harness.consortium.create_revocation(harness.ledger.head, update))
     harness.commit(*map(harness.create_update, (1, 2)))
-    harness.advance_time(2 * DEADLINE_MS)
+    harness.advance_time(10 * DEADLINE_MS)
     return bool(harness.get_sent(CloseVote))
 
 
 @known_issue
-def test_revoked_update_does_not_count_toward_the_close():
+def test_unusable_update_never_counts_toward_the_close():
     assert not is_closed_with_two_usable_updates(has_revoked_update=False)
     if is_closed_with_two_usable_updates(has_revoked_update=True):
         raise KnownIssueError("the round closes without a model, although member-03 could still submit")

@@ -6,6 +6,7 @@ from fedvault.consensus.effects import BlocksCommitted
 from fedvault.consensus.log_entries import VoteEntry
 from fedvault.consensus.messages import Vote, VoteKind
 from fedvault.formats.records import get_record_round, get_record_subject
+from fedvault.formats.repair import EmptyStartRecord
 from fedvault.formats.round_records import (
     AttestationEvidenceRecord,
     CloseRecord,
@@ -41,8 +42,12 @@ class Checker:
     def __init__(self, simulation, genesis_snapshot):
         self.simulation, self.chain, self.records = simulation, [genesis_snapshot], []
         self.forged_records, self.evidence_slots = set(), set()
-        # Each (round, member) with two signed updates, and each (blob, receipts) that a sender chose.
-        self.conflicting_slots, self._placements = set(), set()
+        # Each (round, member) with two signed updates.
+        self.conflicting_slots = set()
+        # By each (blob, receipts) that a sender chose: the number of committed records at that time.
+        self._placements = {}
+        # By node id: the ledger index of its latest empty start.
+        self._empty_start_indexes = {}
         self.certified = defaultdict(dict)
         self.revoked, self.input_sets = set(), {}
         # By task: when its latest model committed.
@@ -69,7 +74,7 @@ class Checker:
 
     def record_submission(self, record):
         if blob := get_certified_blob(record):
-            self._placements.add((blob, record.receipts))
+            self._placements.setdefault((blob, record.receipts), len(self.records))
 
     def record_disk_fault(self, node):
         """An undetected old disk is one of the f faults, so it may contradict its earlier votes."""
@@ -130,7 +135,13 @@ class Checker:
             )
         if blob := get_certified_blob(record):
             assert (blob, record.receipts) in self._placements, f"replaced holder: {blob.header}"
+            assert all(
+                self._empty_start_indexes.get(receipt.node_id, -1) < self._placements[blob, record.receipts]
+                for receipt in record.receipts
+            ), f"stale receipt: a holder of {blob.header} has started on an empty disk since"
         match record:
+            case EmptyStartRecord(node_id=node_id):
+                self._empty_start_indexes[node_id] = len(self.records)
             case UpdateRecord(signed):
                 assert member not in self.certified[round_number], f"promise 3: {member} is certified twice"
                 assert round_number not in self.input_sets, f"late update: {member} in round {round_number}"

@@ -1,6 +1,9 @@
 """Honest members' key rotations, proposals and repairs. Each must finish, whatever the others send."""
 
+from msgspec.structs import replace
+
 from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import MAX_CHANGE_COUNT, RotateGroupKey, SetWeight
 from fedvault.ledger.placement import rank_nodes
 from fedvault.ledger.repair import select_new_holder
@@ -8,6 +11,7 @@ from tests.simulation.workload import RETRY_INTERVAL_MS
 from tests.support import governance, repair
 
 POLL_INTERVAL_MS = 50
+INVALID_POLL_COUNT = 20
 
 
 class Maintainer:
@@ -19,9 +23,13 @@ class Maintainer:
 
     def begin_task(self, maintenance):
         name = self.checker.head.config.members[maintenance.index].name
-        task = {"edit": self._rotate_key, "proposal": self._execute_proposal, "repair": self._repair_node}[
-            maintenance.action
-        ](name)
+        task = {
+            "edit": self._rotate_key,
+            "proposal": self._execute_proposal,
+            "repair": self._repair_node,
+            "empty_start": self._replace_disks,
+            "early_reinstatement": self._reinstate_early,
+        }[maintenance.action](name)
         self.task_count += 1
         self._poll_task(task, name, {})
 
@@ -86,6 +94,45 @@ class Maintainer:
             if ledger and not records:
                 return
             yield records
+
+    def _replace_disks(self, name):
+        """Each node starts on an empty disk twice, while records with its receipts are pending."""
+        for node in self._get_member(name).storage_nodes * 2:
+            record = repair.create_empty_start_record(self.consortium, self.checker.head, node.node_id)
+            while record not in self.checker.records:
+                yield [record]
+
+    def _create_early_record(self, node_id, tag):
+        consortium, head = self.consortium, self.checker.head
+        record = repair.create_own_state_record(consortium, head, node_id, "active")
+        times_ms = dict.fromkeys(range(len(head.config.validators)), 0)
+        votes, _ = repair.sign_timed_votes(consortium, head.config, tag, record.change, times_ms)
+        return replace(record, votes=votes, is_early=True)
+
+    def _submit_invalid_records(self, *records):
+        self.checker.forged_records.update(records)
+        for _ in range(INVALID_POLL_COUNT):
+            yield records
+
+    def _reinstate_early(self, name):
+        """The wait never expires. Only early votes end it, and only after the validators' declaration."""
+        consortium, checker = self.consortium, self.checker
+        node_id = self._get_member(name).storage_nodes[0].node_id
+
+        def is_lost():
+            return checker.head.config.nodes[node_id].state == "lost"
+
+        while not is_lost():
+            yield [repair.create_loss_record(consortium, checker.head, node_id)]
+        yield from self._submit_invalid_records(
+            self._create_early_record(node_id, Tag.NODE_CHANGE_TIME),
+            repair.create_own_state_record(consortium, checker.head, node_id, "active"),
+        )
+        while is_lost():
+            yield [self._create_early_record(node_id, Tag.EARLY_REINSTATEMENT)]
+        while not is_lost():
+            yield [repair.create_own_state_record(consortium, checker.head, node_id, "lost")]
+        yield from self._submit_invalid_records(self._create_early_record(node_id, Tag.EARLY_REINSTATEMENT))
 
     def _create_relocations(self, ledger, node_id):
         consortium, head = self.consortium, ledger.head

@@ -14,8 +14,9 @@ The simulation differs from a real validator in these ways:
   corrupt files.
 - `services.validator` is modelled, not run: who may connect, the restart under a new key, and the bootstrap
   fetch. A change to those rules needs the same change in network.py, node.py or bootstrap.py.
-- The workload has no exclusion, rollback or node loss records, and no honest shared secret. Key generations
-  have placeholder ciphertexts. test_postponement.py postpones every background record like a relocation.
+- The workload has no exclusion or rollback records, and no honest shared secret. Key generations have
+  placeholder ciphertexts. test_postponement.py postpones every background record like a relocation, and
+  test_node_records.py adds empty starts, node losses and reinstatements.
 """
 
 import heapq

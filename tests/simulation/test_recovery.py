@@ -78,6 +78,20 @@ def test_admission_that_needs_a_newcomer_without_a_vote_log_waits_for_the_absent
     simulation.wait_until(lambda: newcomer.is_ready and newcomer.height > height, "no commit")
 
 
+@pytest.mark.parametrize("has_first_log", [True, False])
+def test_admission_needs_no_return_of_a_founder_that_fails_after_the_check(has_first_log):
+    """A newcomer with a first vote log needs no command. One without needs `validator recover`."""
+    simulation = Simulation(Scenario(4, 60_000, (ValidatorChange(1000, "add"),), offline_indexes=(3, 4)), 0)
+    *founders, absent = simulation.nodes[:4]
+    simulation.advance_time(1000)
+    simulation.wait_until(lambda: all(node.replica.validators.epoch for node in founders), "no admission")
+    newcomer, blocks = simulation.nodes[4], list(founders[0].store.blocks)
+    if not has_first_log:
+        lose_blocks(simulation, [newcomer], [absent.member])
+    wait_for_commit(simulation, [*founders, newcomer])
+    assert newcomer.store.blocks[: len(blocks)] == blocks
+
+
 def test_recovery_without_any_block_or_log_starts_no_chain():
     simulation = Simulation(Scenario(4, 20_000), 0)
     simulation.advance_time(1000)

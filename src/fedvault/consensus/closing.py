@@ -21,6 +21,8 @@ from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.rounds import find_missing_members
 
 USUAL_DURATION_ROUNDS = 5
+# How many further deadlines a round waits for the members that could replace its revoked updates.
+REPLACEMENT_DEADLINE_COUNT = 2
 
 
 def find_missing_after(task: str, snapshot: Snapshot) -> set[str]:
@@ -76,6 +78,19 @@ class RoundCloser:
         usual_ms = min(durations_ms) if durations_ms and now_ms <= deadline_ms else 0
         deadline_ms += max(now_ms - self._opened_ms - usual_ms, 0)
         return max(deadline_ms, now_ms + round(1000 * self._head.round_config.rounds.grace_seconds))
+
+    def _compute_extension_ms(self) -> int:
+        """Return the further wait of a round that revocations leave without a model, unless others submit.
+
+        It is bounded, because those members may be down, and a sender cannot replace its own update.
+        """
+        config, round_state = self._head.round_config, self._head.state.round
+        senders = {entry.member for entry in round_state.get_input_set()}
+        if config.has_required_updates(senders) or not config.has_required_updates(
+            senders | self._find_missing_members(self._context.ledger.head)
+        ):
+            return 0
+        return round(1000 * REPLACEMENT_DEADLINE_COUNT * config.rounds.deadline_seconds)
 
     def get_time_left_ms(self) -> int:
         """Return the least time until the deadline vote. A paused round has its whole time left."""
@@ -150,6 +165,8 @@ class RoundCloser:
         self._observe_burst(burst)
         for is_complete, cutoff_ms in self._cutoffs_ms.items():
             if is_complete in self._own_votes or not context.is_due(cutoff_ms):
+                continue
+            if not is_complete and not context.is_due(cutoff_ms := cutoff_ms + self._compute_extension_ms()):
                 continue
             if self._has_pending_record(cutoff_ms, is_complete):
                 continue

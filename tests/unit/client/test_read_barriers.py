@@ -6,12 +6,15 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import UnavailableError
+from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.ledger import prover
+from fedvault.ledger.refusals import RefusalCause
 from fedvault.remote.ledger_client import HEDGE_SECONDS, PROOF_HEDGE_SECONDS, LedgerClient
 from fedvault.remote.validators import LONG_POLL_MS
+from fedvault.runtime.tasks import run_with_timeout
 from tests.support.consortium import Consortium
+from tests.support.governance import create_key_rotation
 from tests.support.pools import UnmeasuredPool
 from tests.support.repair import create_state_record
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
@@ -173,3 +176,39 @@ def test_long_wait_sends_few_polls_and_keeps_one_at_the_first_validator(silent_c
         return len(asked_indexes)
 
     assert run_in_virtual_time(run_scenario())[0] < 300
+
+
+def test_barrier_pauses_between_the_answers_of_an_ended_epoch():
+    """The client has the proof of that epoch's end, and the validators answer in 20 to 90 ms."""
+
+    async def run_scenario():
+        validators, consortium = Validators(), Consortium(VALIDATOR_COUNT)
+        await validators.client.read_barrier()
+        later = consortium.create_ledger()
+        consortium.commit(later, *validators.ledger.head.block.records)
+        consortium.commit(later, create_key_rotation(consortium, later.head, "member-00", "validator"))
+        validators.client.verifier.advance_epochs(later.verifier.epoch_proofs)
+        head, _, counts = await validators.measure(validators.client.find_confirmed_head(10))
+        assert head is None
+        assert QUORUM < counts[requests.ReadBarrier] <= 4 * 10 * (QUORUM + 1)
+
+    run_in_virtual_time(run_scenario())
+
+
+@pytest.mark.parametrize(
+    ("refusal_count", "expected_code"), [(FAULT_LIMIT, "no_quorum"), (FAULT_LIMIT + 1, "timeout")]
+)
+def test_refusals_of_faulty_validators_do_not_hide_the_loss_of_the_quorum(refusal_count, expected_code):
+    async def run_scenario():
+        validators = Validators()
+
+        async def refuse_key(request):
+            raise RefusedError(RefusalCause.SUSPENDED)
+
+        del validators.endpoints[refusal_count:]
+        validators.faulty_count, validators.answer_faultily = refusal_count, refuse_key
+        with pytest.raises(UnavailableError) as caught:
+            await run_with_timeout(validators.client.read_barrier(), 10)
+        assert caught.value.code == expected_code
+
+    run_in_virtual_time(run_scenario())

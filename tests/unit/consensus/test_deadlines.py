@@ -109,10 +109,41 @@ def test_vote_carries_the_unix_time(harness):
     assert {vote.time_ms for vote in harness.get_sent(CloseVote)} == {10**12 + DEADLINE_MS}
 
 
+def commit_revoked_updates(harness, *indexes):
+    harness.commit(*(updates := list(map(harness.create_update, indexes))))
+    harness.commit(*(harness.consortium.create_revocation(harness.ledger.head, item) for item in updates))
+
+
 def test_revocation_does_not_keep_a_round_open_for_members_that_are_down(harness):
     """Its sender cannot submit again in that round, so only the next one can get a model."""
-    harness.commit(update := harness.create_update(0))
-    harness.commit(harness.consortium.create_revocation(harness.ledger.head, update))
+    commit_revoked_updates(harness, 0)
     commit_updates(harness, *range(1, 7))
-    harness.advance_time(DEADLINE_MS)
+    harness.advance_time(3 * DEADLINE_MS - 1)
+    assert not harness.get_sent(CloseVote)
+    harness.advance_time(1)
     assert harness.get_sent(CloseVote)
+
+
+def test_revoked_update_does_not_count_toward_the_close(harness):
+    commit_revoked_updates(harness, 0)
+    commit_updates(harness, *range(1, 7))
+    harness.advance_time(2 * DEADLINE_MS)
+    assert not harness.get_sent(CloseVote)
+    commit_updates(harness, 7)
+    assert harness.get_sent(CloseVote)
+
+
+@pytest.mark.parametrize(("revoked_count", "update_count"), [(1, 8), (4, 7)])
+def test_revocations_extend_no_round_whose_result_is_certain(harness, revoked_count, update_count):
+    """The other updates suffice, or they would not even with those of all missing members."""
+    commit_revoked_updates(harness, *range(revoked_count))
+    commit_updates(harness, *range(revoked_count, update_count))
+    check_vote_after(harness, DEADLINE_MS)
+
+
+def test_member_that_stops_submitting_cannot_make_a_round_exceed_its_deadline(harness):
+    harness.advance_time(17_000)
+    close_round(harness, *map(harness.create_update, range(10)))
+    harness.advance_time(17_000)
+    commit_updates(harness, *range(9))
+    check_vote_after(harness, DEADLINE_MS - 17_000)
