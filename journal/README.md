@@ -618,3 +618,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1262](1262-copies-in-global-variables.md) | An optimizer's weights in a global variable, and an unchecked Flower client | Holds |
 | [1263](1263-key-of-a-restored-model.md) | A later participant waited for the key of a restored model | Holds |
 | [1264](1264-verdicts-on-weaker-tests-and-refusals.md) | Three tests that stay weaker, and five refusals that stay open | Holds |
+| [1240](1240-lost-write-while-a-validator-runs.md) | A running validator did not notice a lost write | Holds |
+| [1241](1241-own-exit.md) | The last approval of a member's own exit failed although it executed | Holds |
+| [1242](1242-retired-nodes-after-a-restart.md) | A retired node needed one connection for each page of blobs | Holds |
+| [1243](1243-revoked-updates-and-idle-rounds.md) | A revoked update ended a round without a model | Holds |
+| [1244](1244-node-records-in-the-simulator.md) | Two ledger rules and a pause had no test | Holds |
+| [1245](1245-three-reports-without-a-row.md) | One open bug without a row, and two reports of correct behavior | Holds |
+| [1246](1246-second-reading-of-the-impossibility-arguments.md) | A second reading of three arguments that no fix exists | Holds |
