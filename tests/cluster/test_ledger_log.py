@@ -7,8 +7,10 @@ import pytest
 from fedvault import Client
 from fedvault.cli.commands import ledger
 from fedvault.cli.main import run_command
-from fedvault.errors import InvalidInputError, UnavailableError
+from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from tests.cluster.harness import wait_until
+from tests.support.faulty_servers import run_faulty
+from tests.support.faulty_validators import refuse_everything
 
 
 def test_log_does_not_depend_on_page_size(cluster, monkeypatch, capsys):
@@ -46,3 +48,11 @@ def test_log_does_not_depend_on_page_size(cluster, monkeypatch, capsys):
 
     monkeypatch.setattr(Client, "list_records", list_first_page)
     assert json.loads(run_log("--json", expected_status=4))["error"] == "no_quorum"
+
+
+def test_refusal_of_the_selected_validator_is_not_reported_as_the_ledgers(cluster):
+    client, member = cluster.get_client(), cluster.members[0]
+    with run_faulty(cluster, refuse_everything, [f"{member}-validator"]):
+        for _ in RefusedError.codes:
+            with pytest.raises(UnavailableError, match="the selected validator refused: a false refusal"):
+                client.list_records(member)

@@ -67,6 +67,7 @@ def start_benchmark(directory, member_count):
 
 def measure_costs(benchmark):
     details, update_count = benchmark.run_round(0.0, counts_usage=True).details, len(benchmark.member_times)
+    print(details["requests"])
     costs = {
         f"{role} requests": sum(count for name, count in counts.items() if name not in UNBOUNDED_REQUESTS)
         for role, counts in details["requests"].items()

@@ -29,7 +29,7 @@ from fedvault.formats.round_records import ModelRecord, TimedCloseRecord
 from fedvault.formats.state import EvidenceEntry, RevocationEntry, RevocationLink, RoundState, State
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.proofs import Verifier
-from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL
+from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, is_key_refusal
 from fedvault.ledger.retractions import (
     find_erasures,
     find_revoked_index,
@@ -37,7 +37,7 @@ from fedvault.ledger.retractions import (
     verify_revocations,
 )
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient, fetch_verified
-from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS
+from fedvault.remote.validators import REFUSAL_TYPES, REPLY_TIMEOUT_SECONDS
 from fedvault.runtime.tasks import start_tasks, wait_at_most
 
 STATUS_TIMEOUT_SECONDS = 1.0
@@ -207,10 +207,12 @@ async def _iterate_own_blocks(
             return await ledger.validators.pool.call(
                 endpoint, request, response_type, timeout=REPLY_TIMEOUT_SECONDS
             )
-        except RefusedError as error:
-            if UNCONFIRMED_REFUSAL in str(error):
-                raise UnavailableError(str(error)) from error
-            raise
+        except REFUSAL_TYPES as error:
+            # One validator can refuse this home's key, but cannot speak for the ledger.
+            is_confirmed = is_key_refusal(error) and UNCONFIRMED_REFUSAL not in str(error)
+            if error.code == "unauthorized" and is_confirmed:
+                raise
+            raise UnavailableError(f"the selected validator refused: {error}") from error
 
     proof = await fetch_verified(
         verifier,
