@@ -625,3 +625,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1244](1244-node-records-in-the-simulator.md) | Two ledger rules and a pause had no test | Holds |
 | [1245](1245-three-reports-without-a-row.md) | One open bug without a row, and two reports of correct behavior | Holds |
 | [1246](1246-second-reading-of-the-impossibility-arguments.md) | A second reading of three arguments that no fix exists | Holds |
+| [1300](1300-one-validators-refusal-of-its-log.md) | One validator's refusal passed as the ledger's | Holds |
