@@ -21,15 +21,17 @@ from fedvault.shards.geometry import Geometry
 PAGE_SIZE = 2000
 
 
-def _count_blocked_shards(config: Config, entry: BlobEntry, staying: list[int], active: set[int]) -> int:
+def _count_blocked_shards(
+    config: Config, entry: BlobEntry, staying: list[int], active: set[int], period: int
+) -> int:
     """Return how many pending shards have no node within the caps and the limit of departures."""
-    if exhausted := find_exhausted_members(config, entry):
+    if exhausted := find_exhausted_members(config, entry, period):
         active = {node_id for node_id in active if config.node_owners[node_id].name not in exhausted}
     pending_count = len(entry.holders) - len(staying)
     return pending_count - len(select_nodes(config, config.storage, staying, active, pending_count))
 
 
-def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs) -> HealthPage:
+def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs, period: int = 0) -> HealthPage:
     lost = {node.node_id for node in config.nodes.values() if node.state == "lost"}
     active = {node.node_id for node in config.nodes.values() if node.state == "active"}
     slot_count = count_slots(config.members, config.storage.member_cap, config.storage.region_cap)
@@ -55,7 +57,7 @@ def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs) -> Health
             header.code.shard_count > slot_count
             or len(entry.former_holders) >= MAX_FORCED_DEPARTURES_PER_SLOT
         )
-        blocked_count = _count_blocked_shards(config, entry, staying, active) if may_be_blocked else 0
+        blocked_count = _count_blocked_shards(config, entry, staying, active, period) if may_be_blocked else 0
         blocked_shard_count += blocked_count
         degraded_count += bool(missing or blocked_count or exceeds_caps)
         unreadable_count += len(missing) > header.code.parity_shards

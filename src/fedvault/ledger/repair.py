@@ -29,6 +29,8 @@ MAX_DEPARTURES_PER_SLOT = 4
 # This higher limit applies while no member below the first limit has a slot. Disk replacements lead to that
 # state in a small consortium.
 MAX_FORCED_DEPARTURES_PER_SLOT = 32
+# From version 3, that limit rises by one after this many periods, so it only delays a repair.
+PERIODS_PER_FORCED_DEPARTURE = 1008
 
 
 def select_staying_holders(config: Config, entry: BlobEntry) -> list[int]:
@@ -71,7 +73,7 @@ def find_recipient(config: Config, entry: BlobEntry, excluded_members: set[str])
     return None
 
 
-def find_exhausted_members(config: Config, entry: BlobEntry) -> set[str]:
+def find_exhausted_members(config: Config, entry: BlobEntry, period: int) -> set[str]:
     """Return the members that have given up too many of the blob's shards to take another."""
     counts = count_by_owner(config, entry.former_holders)
 
@@ -80,17 +82,18 @@ def find_exhausted_members(config: Config, entry: BlobEntry) -> set[str]:
 
     exhausted = select_members(MAX_DEPARTURES_PER_SLOT)
     if exhausted and not find_recipient(config, entry, exhausted):
-        return select_members(MAX_FORCED_DEPARTURES_PER_SLOT)
+        added_count = period // PERIODS_PER_FORCED_DEPARTURE if config.version > 2 else 0
+        return select_members(MAX_FORCED_DEPARTURES_PER_SLOT + added_count)
     return exhausted
 
 
-def find_excluded_members(config: Config, entry: BlobEntry, repairer_id: int) -> set[str]:
+def find_excluded_members(config: Config, entry: BlobEntry, repairer_id: int, period: int) -> set[str]:
     """Return the members to whose nodes that repairer may move no shard of the blob.
 
     A receipt proves no transfer, so the repairer's own member is excluded. The exceptions are a member that
     has every repairer, and one that would depend on a single member for every other repairer and slot.
     """
-    excluded, own_member = find_exhausted_members(config, entry), config.node_owners[repairer_id].name
+    excluded, own_member = find_exhausted_members(config, entry, period), config.node_owners[repairer_id].name
     repairers = select_repairers(config, entry, find_movable_shards(config, entry))
     others = {config.node_owners[node_id].name for node_id in repairers} - {own_member}
     if len(others) > 1 or (others and find_recipient(config, entry, {own_member, *others, *excluded})):
@@ -139,12 +142,12 @@ def check_relocation(consortium_id: bytes, config: Config, relocation: Relocatio
         entry = apply_moves(config, entry, [move])
 
 
-def check_repairer(config: Config, relocation: Relocation, repairer_id: int) -> None:
+def check_repairer(config: Config, relocation: Relocation, repairer_id: int, period: int) -> None:
     """Check that the repairer may make these moves, which have passed `check_relocation`."""
     entry, name = relocation.entry, config.nodes[repairer_id].name
     if repairer_id not in select_repairers(config, entry, find_movable_shards(config, entry)):
         raise RefusedError(f"{name} is not a repairer of the blob with ledger_index={entry.ledger_index}")
-    excluded = find_excluded_members(config, entry, repairer_id)
+    excluded = find_excluded_members(config, entry, repairer_id, period)
     for move in relocation.moves:
         if (member := config.node_owners[move.receipt.node_id].name) in excluded:
             raise RefusedError(f"{name} may not move shard {move.shard_index} to a node of {member!r}")
@@ -179,4 +182,4 @@ def apply_relocation(transition: Transition, record: RelocationRecord) -> None:
     move_shards(transition, record, record.relocations)
     if transition.has_history and transition.verify_signatures:
         for relocation in record.relocations:
-            check_repairer(transition.config, relocation, record.repairer_id)
+            check_repairer(transition.config, relocation, record.repairer_id, transition.state.period)

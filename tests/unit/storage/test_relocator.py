@@ -90,7 +90,7 @@ def create_relocator(former_readers=()):
     node = SimpleNamespace(
         node_id=0,
         consortium_id=consortium.consortium_id,
-        replica=SimpleNamespace(config=config),
+        replica=SimpleNamespace(config=config, state=ledger.head.state),
         pool=SimpleNamespace(is_down=lambda endpoint: False),
         health=PeerHealth(),
     )

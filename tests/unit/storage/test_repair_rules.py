@@ -9,10 +9,14 @@ from fedvault.formats.repair import NodeStateRecord
 from fedvault.formats.storage_requests import BlobName, ScanBlobs
 from fedvault.ledger import health
 from fedvault.ledger.budgets import CONFIG_CHANGES
-from fedvault.ledger.repair import MAX_DEPARTURES_PER_SLOT, MAX_FORCED_DEPARTURES_PER_SLOT
+from fedvault.ledger.repair import (
+    MAX_DEPARTURES_PER_SLOT,
+    MAX_FORCED_DEPARTURES_PER_SLOT,
+    PERIODS_PER_FORCED_DEPARTURE,
+)
 from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.consortium import Consortium, get_key
-from tests.support.governance import commit_changes
+from tests.support.governance import commit_changes, create_tick
 from tests.support.repair import (
     create_loss_record,
     create_move,
@@ -57,9 +61,8 @@ class Store:
 
     def scan_health(self):
         """Return the update's counts of degraded blobs, of pending shards and of blocked shards."""
-        page = health.scan_blobs(
-            self.ledger.store, self.ledger.head.config, ScanBlobs(BlobName(1, ""), 0, (), ())
-        )
+        head, request = self.ledger.head, ScanBlobs(BlobName(1, ""), 0, (), ())
+        page = health.scan_blobs(self.ledger.store, head.config, request, head.state.period)
         return page.degraded_count, page.pending_shard_count, page.blocked_shard_count
 
     def create_relocation(self, *targets, entry=None, repairer_id=None):
@@ -211,6 +214,28 @@ def test_member_that_has_replaced_many_disks_takes_a_shard_for_which_no_other_ha
             store.commit(store.create_relocation((0, 1 - holder)))
             store.set_state(holder, "active")
     assert len(store.entry.former_holders) == MAX_FORCED_DEPARTURES_PER_SLOT
+    assert store.scan_health() == (1, 1, 1)
+
+
+def test_shard_moves_after_its_only_possible_member_has_replaced_many_disks(store):
+    """Only member-00, with nodes 0 and 1, has a slot for shard 0. Those nodes fail in turn."""
+
+    def replace_disk():
+        holder = store.entry.holders[0]
+        store.commit(store.create_relocation((0, 1 - holder)))
+        store.set_state(holder, "active")
+        store.set_state(1 - holder, "lost")
+
+    for node_id in (0, *range(6, 16)):
+        store.set_state(node_id, "lost")
+    for _ in range(MAX_FORCED_DEPARTURES_PER_SLOT):
+        replace_disk()
+    for _ in range(PERIODS_PER_FORCED_DEPARTURE):
+        store.commit(create_tick(store.consortium, store.ledger.head))
+    assert store.scan_health() == (1, 1, 0)
+    replace_disk()
+    with pytest.raises(RefusedError, match="may not move"):
+        replace_disk()
     assert store.scan_health() == (1, 1, 1)
 
 

@@ -22,7 +22,7 @@ MAX_QUERIES_PER_ORGANIZATION = 4
 
 
 def is_move_due(
-    config: Config, entry: BlobEntry, claim: ReceiptClaim, sender_name: str, node_id: int
+    config: Config, entry: BlobEntry, claim: ReceiptClaim, sender_name: str, node_id: int, period: int
 ) -> bool:
     """Return whether the node `sender_name` may move the shard of `claim` to the node `node_id`.
 
@@ -41,7 +41,7 @@ def is_move_due(
         and sender_name in repairers
         and node_id not in entry.holders
         and config.node_owners[node_id].name
-        not in repair.find_excluded_members(config, entry, repairers[sender_name])
+        not in repair.find_excluded_members(config, entry, repairers[sender_name], period)
     )
 
 
@@ -68,7 +68,9 @@ class MoveAdmission:
                 return None
             query = RunQuery(BlobQuery(*get_position(claim.blob.header)), replica.state.record_count)
             entry: BlobEntry | None = await node.ledger.validators.call(endpoint, query, BlobEntry | None)
-            if entry is None or not is_move_due(replica.config, entry, claim, peer.name, node.node_id):
+            if entry is None or not is_move_due(
+                replica.config, entry, claim, peer.name, node.node_id, replica.state.period
+            ):
                 raise RefusedError(
                     f"{peer.name} may not move shard_index={claim.shard_index} "
                     f"with generation={claim.generation} to this node"

@@ -50,12 +50,16 @@ class Relocator:
         self.has_more_work = False
         self._has_pending = asyncio.Event()
 
+    def _find_excluded_members(self, entry: BlobEntry) -> set[str]:
+        replica = self._node.replica
+        return repair.find_excluded_members(replica.config, entry, self._node.node_id, replica.state.period)
+
     def _select_targets(
         self, entry: BlobEntry, failed_nodes: Sequence[int], done: Sequence[Move], skipped: Collection[str]
     ) -> dict[int, int]:
         config, header = self._node.replica.config, entry.blob.header
         health, now = self._node.health, self._read_clock()
-        excluded = repair.find_excluded_members(config, entry, self._node.node_id).union(skipped)
+        excluded = self._find_excluded_members(entry).union(skipped)
         member_failures, former_readers = (
             count_by_owner(config, failed_nodes),
             list_former_readers(config, header),
@@ -105,7 +109,7 @@ class Relocator:
     def are_recipients_down(self, entry: BlobEntry) -> bool:
         """Return whether a shard could move, but only to nodes that are known to be down."""
         config, has_recipient = self._node.replica.config, False
-        excluded = repair.find_excluded_members(config, entry, self._node.node_id)
+        excluded = self._find_excluded_members(entry)
         shard_indexes = repair.find_movable_shards(config, entry)
         for node_id, node in config.nodes.items():
             if (
@@ -151,7 +155,7 @@ class Relocator:
         assignment = node.database.find_assignment(get_position(relocation.entry.blob.header))
         try:
             repair.check_relocation(node.consortium_id, node.replica.config, relocation)
-            repair.check_repairer(node.replica.config, relocation, node.node_id)
+            repair.check_repairer(node.replica.config, relocation, node.node_id, node.replica.state.period)
         except FedvaultError:
             return False
         return assignment is not None and assignment.entry == relocation.entry

@@ -29,9 +29,9 @@ PROBE_STAGGER_SECONDS = 3.0
 PROBE_INTERVAL_SECONDS = 5.0
 
 
-def _find_sole_recipient(config: Config, entry: BlobEntry) -> str | None:
+def _find_sole_recipient(config: Config, entry: BlobEntry, period: int) -> str | None:
     """Return the member that alone has a node to which a shard can move, if there is exactly one."""
-    exhausted = repair.find_exhausted_members(config, entry)
+    exhausted = repair.find_exhausted_members(config, entry, period)
     recipient = repair.find_recipient(config, entry, exhausted)
     is_sole = recipient and not repair.find_recipient(config, entry, {*exhausted, recipient})
     return recipient if is_sole else None
@@ -42,11 +42,11 @@ def select_first_shard(entry: BlobEntry) -> int:
     return int.from_bytes(entry.blob.shard_root) % len(entry.holders)
 
 
-def order_repairers(config: Config, entry: BlobEntry) -> list[int]:
+def order_repairers(config: Config, entry: BlobEntry, period: int = 0) -> list[int]:
     """Return the repairers by priority. None can move a shard to its own member, so that may come last."""
     if not (shard_indexes := repair.find_movable_shards(config, entry)):
         return []
-    recipient = _find_sole_recipient(config, entry)
+    recipient = _find_sole_recipient(config, entry, period)
     repairers = select_repairers(config, entry, shard_indexes, select_first_shard(entry))
     return sorted(repairers, key=lambda node_id: config.node_owners[node_id].name == recipient)
 
@@ -114,7 +114,8 @@ class RepairerElection:
         return not self._node.health.is_silent(self._node.replica.config.nodes[node_id].endpoint, now)
 
     def is_elected(self, entry: BlobEntry) -> bool:
-        order, now = order_repairers(self._node.replica.config, entry), self._read_clock()
+        replica = self._node.replica
+        order, now = order_repairers(replica.config, entry, replica.state.period), self._read_clock()
         if self._node.node_id not in order:
             return False
         idle_seconds, skipped_count = now - self._start_time, 0

@@ -93,7 +93,7 @@ class StorageMonitor:
             return self._answer_report(ledger.head.config.identities.get(sender), request)
         await self._queries.wait_for_height(request.min_height)
         if isinstance(request, ScanBlobs):
-            return health.scan_blobs(ledger.store, ledger.head.config, request)
+            return health.scan_blobs(ledger.store, ledger.head.config, request, ledger.head.state.period)
         return await self._date_change(sender, request)
 
     def _sign_with_time(self, tag: Tag, value: object) -> tuple[int, bytes]:
