@@ -11,6 +11,6 @@ would have all its shards moved for ever.
 
 **Fix.** In version 3, the limit rises by one every 1,008 periods, which is a week of 10-minute rounds. A member that exceeds that rate delays a repair, and no longer blocks it.
 
-**Test.** `test_shard_moves_after_its_only_possible_member_has_replaced_many_disks`. The expected failure of that name let no time pass, so it contradicted the test of the limit.
+**Test.** `test_limit_of_forced_moves_rises_with_time`. The delay stays a known issue. Its expected failure lets no time pass, and so has the same history as the test of the limit.
 
 **Cost.** In a consortium where no other member has a slot, one can have its shards moved once more every 1,008 periods.

@@ -217,7 +217,7 @@ def test_member_that_has_replaced_many_disks_takes_a_shard_for_which_no_other_ha
     assert store.scan_health() == (1, 1, 1)
 
 
-def test_shard_moves_after_its_only_possible_member_has_replaced_many_disks(store):
+def test_limit_of_forced_moves_rises_with_time(store):
     """Only member-00, with nodes 0 and 1, has a slot for shard 0. Those nodes fail in turn."""
 
     def replace_disk():
