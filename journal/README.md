@@ -626,3 +626,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1245](1245-three-reports-without-a-row.md) | One open bug without a row, and two reports of correct behavior | Holds |
 | [1246](1246-second-reading-of-the-impossibility-arguments.md) | A second reading of three arguments that no fix exists | Holds |
 | [1300](1300-one-validators-refusal-of-its-log.md) | One validator's refusal passed as the ledger's | Holds |
+| [1205](1205-forced-moves-regain-their-limit.md) | A shard at the limit of forced moves never moved again | Holds |
