@@ -137,6 +137,8 @@ class Validator:
         self, options: ServiceOptions, settings: ReplicaSettings, ledger: Ledger, log: VoteLog
     ) -> None:
         self._options, self._ledger = options, ledger
+        # Its search can meet a corrupt row, so it precedes everything that `run` must close.
+        self._access = RetiredNodeAccess(ledger)
         epochs = KnownEpochs(options, ledger)
         self.identity = ServerIdentity(options, lambda: options.find_endpoint(ledger.head.config))
         log_entries = files.load_vote_log(log)
@@ -170,7 +172,6 @@ class Validator:
         )
         self._storage = StorageMonitor(ledger, self._queries, self.identity.key, self._driver.submit_record)
         self._database_failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._access = RetiredNodeAccess(ledger)
         # A refused key may connect often, and each lookup reads the executions since its owner's exit.
         self._read_exit_description = cache(partial(read_exit_description, ledger))
         self._server = Server(
