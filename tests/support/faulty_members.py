@@ -87,8 +87,9 @@ class CraftedUpdate:
 
         storage = self.config.storage
         upload = Upload(self.consortium_id, self.statement.blob, storage, session.uploads, send)
+        # As in the client, receipts are checked against the latest config, which counts the nodes' starts.
         try:
-            return self.client.run(upload.complete(self.config), TIMEOUT)
+            return self.client.run(upload.complete(session.ledger.head.config), TIMEOUT)
         except UnavailableError as error:
             raise next(iter(refusals), error) from None
 
