@@ -1,10 +1,12 @@
 """Commands that root runs on a service user's files, and key files that a running server cannot read."""
 
+import asyncio
 import os
 
 import pytest
 
 from fedvault.home.directory import Home
+from fedvault.home.signing_log import lock_reservations
 from tests.cluster.harness import run_cli, wait_until
 
 SERVICE_USER = (54321, 54322)
@@ -38,6 +40,18 @@ def test_files_that_root_writes_belong_to_the_owner_of_the_home_or_data_director
     paths = [path for directory in (home, *data_directories) for path in directory.rglob("*")]
     assert {".key", ".shard", ".sqlite", ".log", ".json"} <= {path.suffix for path in paths}
     assert [path for path in paths if get_owner(path) != SERVICE_USER] == []
+
+
+def test_lock_file_that_root_creates_belongs_to_the_owner_of_the_home(create_cluster):
+    home = create_cluster(start=False).get_home(MEMBER)
+    set_owner(home)
+
+    async def acquire_lock():
+        async with lock_reservations(Home(home)):
+            pass
+
+    asyncio.run(acquire_lock())
+    assert list(map(get_owner, home.rglob(".lock"))) == [SERVICE_USER]
 
 
 def test_home_that_root_creates_in_an_existing_directory_belongs_to_its_owner(tmp_path):

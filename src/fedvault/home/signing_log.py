@@ -20,7 +20,7 @@ from fedvault.formats.encoding import Struct, Unsigned, decode, encode
 from fedvault.formats.round_ids import RoundId, format_round_id
 from fedvault.formats.statements import Statement
 from fedvault.home.directory import Home
-from fedvault.runtime.files import create_directory, write_file
+from fedvault.runtime.files import create_directory, create_empty_file, write_file
 from fedvault.runtime.locks import POLL_INTERVAL_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -142,6 +142,7 @@ async def lock_reservations(home: Home) -> AsyncIterator[None]:
     with ExitStack() as stack:
         try:
             create_directory(path.parent)
+            create_empty_file(path)
             file = stack.enter_context(path.open("ab"))
             while not _try_lock(file):
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
