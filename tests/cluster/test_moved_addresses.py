@@ -98,6 +98,33 @@ def test_every_role_rejoins_after_all_other_validators_have_moved(cluster, deplo
     assert len(cluster.run_round().manifest.inputs) == 4
 
 
+def test_watch_that_cannot_write_its_cache_audits_after_every_validator_has_moved(
+    cluster, deployment, tmp_path
+):
+    home = copy_home(cluster.get_home(), tmp_path / "home")
+    shutil.rmtree(home / "cache", ignore_errors=True)
+    # Unlike a read-only directory, this also stops root.
+    (home / "cache").touch()
+    cluster.stop(*cluster.list_names("validator"))
+    for member in cluster.members:
+        deployment.start_validator(member)
+    process = subprocess.Popen([sys.executable, "-m", "fedvault", "audit", "watch", "--home", home])
+    deployment.stack.enter_context(process)
+    deployment.stack.callback(process.kill)
+
+    def check_next_round():
+        client, round_number = cluster.get_client(), cluster.run_round().round_number
+        audits = wait_until(lambda: client.get_round(round_number, timeout=TIMEOUT).audits, interval=0.2)
+        assert [item.result for item in audits] == ["confirmed"]
+
+    check_next_round()
+    for member, port in zip(cluster.members, cluster.spare_ports, strict=False):
+        deployment.move_validator(member, port)
+        deployment.wait_until_ready(f"{member}-validator")
+        # The watch and every other party have then seen this move.
+        check_next_round()
+
+
 @pytest.mark.parametrize(
     "host",
     [

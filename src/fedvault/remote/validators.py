@@ -159,12 +159,18 @@ class ValidatorPool:
         is_member = self._organization in names
         start = names.index(self._organization) if is_member else zlib.crc32(self._organization.encode())
         self.endpoints = [self._current[names[(start + step) % len(names)]] for step in range(len(names))]
-        addresses = {endpoint.address for endpoint in self.endpoints}
+        self.set_bootstrap_addresses(self._bootstrap_addresses)
+
+    def set_bootstrap_addresses(self, addresses: Sequence[str]) -> None:
+        self._bootstrap_addresses = addresses
+        known = {endpoint.address for endpoint in self.endpoints}
         self._bootstrap_endpoints = [
-            Endpoint(address, ANY_SERVER_KEY)
-            for address in self._bootstrap_addresses
-            if address not in addresses
+            Endpoint(item, ANY_SERVER_KEY) for item in addresses if item not in known
         ]
+
+    def list_addresses(self) -> tuple[str, ...]:
+        """Return the bootstrap addresses with which a new client reaches what this one does."""
+        return tuple(dict.fromkeys((*(item.address for item in self.endpoints), *self._bootstrap_addresses)))
 
     @property
     def honest_count(self) -> int:

@@ -57,8 +57,9 @@ def _initialize_reader(stop_receiver: Connection) -> None:
 
 
 @cache
-def _get_worker_client(home_directory: Path, task: str) -> Client:
+def _get_worker_client(home_directory: Path, task: str, addresses: tuple[str, ...]) -> Client:
     client = Client(home_directory, task=task)
+    client.session.ledger.validators.set_bootstrap_addresses(addresses)
     # The first touch of huge pages costs more than a short-lived worker gains (journal/97-command-times.md).
     client.session.buffers.uses_huge_pages = False
     return client
@@ -67,12 +68,13 @@ def _get_worker_client(home_directory: Path, task: str) -> Client:
 def _consume_in_worker(
     home_directory: Path,
     task: str,
+    addresses: tuple[str, ...],
     get_timeout: Callable[[], float],
     retries: bool,
     consume: Callable[[PayloadKey, memoryview], T],
     key: PayloadKey,
 ) -> T:
-    client = _get_worker_client(home_directory, task)
+    client = _get_worker_client(home_directory, task, addresses)
     return consume(*client.run(read_payload(client.session, key, retries), get_timeout()))
 
 
@@ -134,6 +136,7 @@ class Readers:
             _consume_in_worker,
             self._home_directory,
             cluster.ledger.task,
+            cluster.ledger.validators.list_addresses(),
             cluster.get_timeout,
             self.retries,
             consume,

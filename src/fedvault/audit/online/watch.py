@@ -193,6 +193,9 @@ class Watcher:
                 Readers(home, 1 if is_small else self._worker_count, task, retries=False) as readers,
                 Client(home.directory, task=task) as client,
             ):
+                # A read-only home has no cache of the current addresses.
+                addresses = self._ledger.validators.list_addresses()
+                client.session.ledger.validators.set_bootstrap_addresses(addresses)
                 cluster = LiveCluster(client, total_timeout=self._get_timeout())
                 (report,) = replay_rounds(cluster, readers, round_number, round_number).rounds
         except (FedvaultError, OSError) as error:
