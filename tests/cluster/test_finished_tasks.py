@@ -7,6 +7,7 @@ import pytest
 from fedvault import RefusedError
 from fedvault.formats.config import GROUPS, KeyId, WrappedSecret
 from fedvault.formats.key_records import SecretShare
+from fedvault.formats.requests import GetStatus, ReadShard, Status
 from fedvault.home.directory import Home
 from fedvault.home.identity import create_auditor_home
 from tests.cluster.governance_support import (
@@ -16,9 +17,10 @@ from tests.cluster.governance_support import (
     read_head,
     submit_shares,
 )
-from tests.cluster.harness import TIMEOUT, run_cli
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
+from tests.support.storage import call_node
 
 SENDER, AUDITOR, NEW_AUDITOR = PARTICIPANTS[1], "auditor-0", "auditor-1"
 
@@ -186,3 +188,31 @@ def test_participant_that_joined_later_reads_the_restored_final_model(create_clu
     execute_proposal(cluster, *selection, "--rollback", 0)
     final = client.wait_for_parent(timeout=TIMEOUT)
     assert (final.fingerprint, final.is_final) == (expected, True)
+
+
+def test_reinstated_auditor_reads_no_withheld_task_although_it_has_its_keys(cluster):
+    finish_both_tasks(cluster)
+    client = cluster.get_client(AUDITOR, "private")
+    expected = client.get_update(1, SENDER, timeout=TIMEOUT).fingerprint
+    located = client.run(client.session.ledger.find_record(1, SENDER), TIMEOUT)
+    read = ReadShard(located.proof.record.signed.statement.blob, 0, 0, 0, True)
+    holder = cluster.genesis.config.nodes[located.holders[0]].name
+    assert call_node(cluster, (AUDITOR, "client"), read, bytes, holder)
+
+    execute_as_members(cluster, "--suspend", AUDITOR, "--accept-risks")
+    execute_as_members(cluster, "--reinstate", AUDITOR, "--withhold-task", "private")
+    sender = cluster.get_client(SENDER)
+    height = sender.run(sender.session.ledger.read_barrier(), TIMEOUT).header.height
+    wait_until(lambda: call_node(cluster, (SENDER, "client"), GetStatus(), Status, holder).height >= height)
+    with pytest.raises(RefusedError, match="participants have not approved"):
+        call_node(cluster, (AUDITOR, "client"), read, bytes, holder)
+    with pytest.raises(RefusedError, match=f"--approve-auditor {AUDITOR}"):
+        client.get_update(1, SENDER, timeout=TIMEOUT)
+    assert cluster.get_client(AUDITOR).get_update(1, SENDER, timeout=TIMEOUT).tensors
+
+    # It does not count as an auditor that reads every round.
+    fixes = [item["fix"] for item in get_history_findings(cluster, AUDITOR)]
+    assert ["--task private --approve-auditor" in fix for fix in fixes] == [True, True]
+
+    execute_as_members(cluster, "--task", "private", "--approve-auditor", AUDITOR)
+    assert client.get_update(1, SENDER, timeout=TIMEOUT).fingerprint == expected

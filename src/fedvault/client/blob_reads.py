@@ -18,7 +18,7 @@ from fedvault.formats.blocks import Header
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.statements import Manifest, Statement, StoredModel
 from fedvault.remote.blob_lookup import check_stored, find_certified, locate_blob
-from fedvault.remote.keyring import try_content_keys
+from fedvault.remote.keyring import check_auditor_approval, try_content_keys
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.new_models import connect_sources, download_model, fetch_model_table
 from fedvault.remote.shard_reader import BlobSource, PayloadProgress, get_endpoints, list_spare_sources
@@ -126,6 +126,7 @@ async def _read_payload(
             source = BlobSource(blob, endpoints, first_shard, spare_sources=spares)
             session.check_client_key()
             _check_participant(session, header.member)
+            await check_auditor_approval(session.ledger, session.home.name)
             set_stage(f"retrying: {error}", "unavailable")
             await asyncio.sleep(READ_RETRY_SECONDS if is_located else 0)
             is_located = True

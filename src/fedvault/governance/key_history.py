@@ -24,7 +24,7 @@ from fedvault.runtime.text import join_names
 
 @dataclass
 class HistoryGap:
-    """Generations of `group` that `auditor` lacks. Each of `holders` has at least one of them.
+    """Generations of `group` that `auditor` lacks or may not use. Each of `holders` has at least one.
 
     Without `is_approved`, the participants of the finished `task` must first approve the auditor.
     """
@@ -84,7 +84,7 @@ async def find_history_gaps(session: Session, head: Head) -> list[HistoryGap]:
                 if has_own_key:
                     holders = holders | {name} if session.keyring.unwrap_secret(key) else holders - {name}
                 for gap in group_gaps:
-                    if gap.auditor not in holders:
+                    if gap.auditor not in holders or not gap.is_approved:
                         gap.generations.append(key.generation)
                         gap.holders |= holders
             gaps += [gap for gap in group_gaps if gap.generations]

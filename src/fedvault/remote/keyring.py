@@ -40,6 +40,29 @@ async def fetch_reader_config(ledger: LedgerClient, head: Head) -> Config:
     return select_approved_auditors(head.config, await fetch_auditor_access(ledger, head))
 
 
+def needs_auditor_approval(head: Head) -> bool:
+    """Return whether a proposal can withhold the task of `head` from an auditor."""
+    return head.state.is_finished and head.state.task != DEFAULT_TASK
+
+
+def _describe_missing_approval(name: str) -> str:
+    return f"needs the participants' approval of a proposal with --approve-auditor {name}"
+
+
+async def check_auditor_approval(ledger: LedgerClient, name: str) -> None:
+    """Raise RefusedError if the task of `ledger` is withheld from `name`, which may still have its keys."""
+
+    async def is_withheld(head: Head) -> bool:
+        return (
+            needs_auditor_approval(head)
+            and any(item.name == name and item.state == "active" for item in head.config.auditors)
+            and name not in (await fetch_auditor_access(ledger, head)).approved
+        )
+
+    if await is_withheld(ledger.head) and await is_withheld(await ledger.read_barrier()):
+        raise RefusedError(f"{name!r} may not read {ledger.task!r}: it {_describe_missing_approval(name)}")
+
+
 async def _add_further_rows(ledger: LedgerClient, head: Head, key: GroupKey) -> GroupKey:
     rows = [key]
     while len(rows[-1].wrapped_secrets) >= MAX_ROW_SECRETS and (
@@ -196,7 +219,7 @@ class Keyring:
                 if name in config.all_trainers and name not in config.trainers:
                     cause = "is not a participant"
                 elif any(item.name == name and item not in config.auditors for item in head.config.auditors):
-                    cause = f"needs the participants' approval of a proposal with --approve-auditor {name}"
+                    cause = _describe_missing_approval(name)
                 raise RefusedError(f"{name!r} may not read {group}{describe_task(ledger.task)}: it {cause}")
             set_stage(f"waiting for a reader of the {group} key to run `fedvault keys sync`", "unavailable")
             head = await ledger.wait_for_head(head.header.height + 1)

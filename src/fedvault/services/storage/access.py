@@ -1,16 +1,21 @@
 """Who may get a blob's ciphertext from this node."""
 
+import asyncio
+from collections import defaultdict
+
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Blob
-from fedvault.formats.config import Identity
+from fedvault.formats.config import Config, Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.storage_requests import DamageReport, RebuildShard
 from fedvault.ledger.repair import find_movable_shards
 from fedvault.ledger.repairers import select_repairers
+from fedvault.remote.keyring import fetch_auditor_access, needs_auditor_approval
+from fedvault.runtime.tasks import run_with_timeout
 from fedvault.services.storage.assignments import Assignment, get_position
 from fedvault.services.storage.cache import is_in_use
-from fedvault.services.storage.node import NodeContext
+from fedvault.services.storage.node import QUERY_TIMEOUT_SECONDS, NodeContext
 from fedvault.shards.errors import describe_blob
 
 # A refusal may come from a replica that is a moment behind the peer's.
@@ -65,6 +70,29 @@ async def authorize_read(node: NodeContext, peer: Identity, blob: Blob, report: 
     timeout = STATE_WAIT_SECONDS if peer.role == "storage" or blob.header.is_model else 0
     if not await node.follower.wait_until(lambda: _may_read(node, peer, blob, report), timeout):
         raise RefusedError(f"{peer.name} may not read {describe_blob(blob.header)}")
+
+
+class AuditorApprovals:
+    """The auditors that may read each finished task. Only the validators have that history."""
+
+    def __init__(self, node: NodeContext) -> None:
+        self._node = node
+        self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # By task and auditor. Only an admission ends an approval, and it replaces the config.
+        self._approved_configs: dict[tuple[str, str], Config] = {}
+
+    async def check_approval(self, name: str, task: str) -> None:
+        """Raise FedvaultError unless the auditor `name` may read `task`."""
+        node = self._node
+        if (head := node.replica.find_any_task(task)) is None or not needs_auditor_approval(head):
+            return
+        async with self._locks[name]:
+            if self._approved_configs.get((task, name)) is (config := node.replica.config):
+                return
+            query = fetch_auditor_access(node.ledger, node.replica.find_any_task(task) or head)
+            if name not in (await run_with_timeout(query, QUERY_TIMEOUT_SECONDS)).approved:
+                raise RefusedError(f"{name} may not read {task!r}: its participants have not approved that")
+            self._approved_configs[task, name] = config
 
 
 async def authorize_rebuild(node: NodeContext, peer: Identity, request: RebuildShard) -> Assignment:

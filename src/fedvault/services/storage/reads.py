@@ -20,7 +20,7 @@ from fedvault.network.turns import run_outside_turns
 from fedvault.remote.node_probes import compute_challenge_digest
 from fedvault.services.read_limits import ReadLimiter
 from fedvault.services.reply_slots import acquire_reply_slot
-from fedvault.services.storage.access import STATE_WAIT_SECONDS, authorize_read
+from fedvault.services.storage.access import STATE_WAIT_SECONDS, AuditorApprovals, authorize_read
 from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.cache import MAX_CACHE_BYTES, is_in_use
 from fedvault.services.storage.freshness import ReplicaFreshness
@@ -67,6 +67,7 @@ class Reads:
         )
         self._model_lock, self._limiter = asyncio.Lock(), ReadLimiter()
         self.freshness = ReplicaFreshness(node.ledger, node.follower, node.start_task)
+        self._approvals = AuditorApprovals(node)
 
     async def _authorize(self, peer: Identity, blob: Blob, report: DamageReport | None) -> None:
         """Raise FedvaultError unless `peer` may read `blob`.
@@ -91,6 +92,8 @@ class Reads:
             message = f"no quorum confirms that {peer.name} may read {describe_blob(header)}"
             raise UnavailableError(message, "no_quorum")
         await authorize_read(node, peer, blob, report)
+        if peer.role == "auditor":
+            await self._approvals.check_approval(peer.organization, header.task)
 
     def _find_shard(self, blob: Blob, shard_index: int) -> ShardKey | None:
         """Return the key of the shard if the node may serve it."""
