@@ -627,3 +627,6 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1246](1246-second-reading-of-the-impossibility-arguments.md) | A second reading of three arguments that no fix exists | Holds |
 | [1300](1300-one-validators-refusal-of-its-log.md) | One validator's refusal passed as the ledger's | Holds |
 | [1205](1205-forced-moves-regain-their-limit.md) | A shard at the limit of forced moves never moved again | Holds |
+| [1301](1301-a-reinstated-auditor-read-a-withheld-task.md) | A reinstated auditor read a withheld task | Holds |
+| [1302](1302-a-watch-in-a-read-only-home.md) | A watch in a read-only home stopped auditing | Holds |
+| [1303](1303-a-lock-file-of-root.md) | A lock file of root refused the home's owner | Holds |
