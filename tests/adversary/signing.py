@@ -23,6 +23,7 @@ from tests.adversary.mutation import UNSIGNED, HashableDict
 SIGNED_VALUES = {
     statements.SignedStatement: lambda item: ("submit", *item.get_signed_value()),
     statements.CertificationRequest: lambda item: ("submit", *item.get_signed_value()),
+    statements.ComparedRequest: lambda item: ("submit", *item.get_signed_value()),
     round_records.RevocationRecord: lambda item: ("admin", Tag.REVOCATION, item.revocation),
     AuditRecord: lambda item: ("client", Tag.AUDIT, item.audit),
     EvaluationRecord: lambda item: ("submit", Tag.EVALUATION, item.evaluation),

@@ -7,14 +7,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedvault import RefusedError, UnavailableError
+from fedvault import Client, RefusedError, UnavailableError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
 from fedvault.home import signing_log
 from fedvault.home.signing_log import lock_reservations
 from fedvault.remote.shard_writer import Upload
 from fedvault.shards.fingerprints import compute_fingerprint
-from tests.cluster.harness import TIMEOUT
+from tests.cluster.governance_support import execute_proposal, read_head
+from tests.cluster.harness import TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
 from tests.support.interrupted_submissions import CrashError
 
@@ -168,3 +169,43 @@ def test_reservations_of_one_home_exclude_each_other(cluster):
 
     asyncio.run(hold_locks())
     assert events == ["first", "first", "second", "second"]
+
+
+def submit_from_copy_before_next_record(cluster, directory, tensors):
+    """A copy of the home saves `tensors` in `second` while a record for `default` is on its way."""
+    copy_home(cluster.get_home(MEMBER), directory)
+    ledger = cluster.get_client(MEMBER, "default").session.ledger
+    pending_updates, submit_record = [tensors], ledger.submit_record
+
+    def submit_from_copy():
+        with Client(directory, task="second") as copy:
+            copy.submit_update(pending_updates.pop(), parent=copy.get_model(timeout=TIMEOUT), timeout=TIMEOUT)
+
+    async def submit_copy_and_record(record):
+        if pending_updates:
+            await asyncio.to_thread(submit_from_copy)
+        return await submit_record(record)
+
+    return mock.patch.object(ledger, "submit_record", submit_copy_and_record)
+
+
+def test_near_copies_from_two_copies_of_a_home_are_not_saved_in_two_tasks(cluster, tmp_path):
+    update, near_copy = create_near_copies(cluster, tmp_path / "model")
+    with submit_from_copy_before_next_record(cluster, tmp_path / "home", near_copy):
+        assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
+    assert read_head(cluster).state.round.find_update(MEMBER) is None
+
+
+def test_different_updates_from_two_copies_of_a_home_are_saved_in_two_tasks(cluster, tmp_path):
+    update, _ = create_near_copies(cluster, tmp_path / "model")
+    with submit_from_copy_before_next_record(cluster, tmp_path / "home", cluster.create_update(MEMBER, 3)):
+        assert submit_update(cluster, "default", update).round_number == 2
+    head = read_head(cluster)
+    assert all(head.for_task(task).state.round.find_update(MEMBER) for task in ("default", "second"))
+
+
+def test_update_is_saved_after_one_on_the_same_parent_in_a_finished_task(cluster, tmp_path):
+    update, _ = create_near_copies(cluster, tmp_path)
+    submit_update(cluster, "second", cluster.create_update(MEMBER, 3))
+    execute_proposal(cluster, "--finish-task", "second")
+    assert submit_update(cluster, "default", update).round_number == 2

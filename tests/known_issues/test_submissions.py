@@ -4,9 +4,9 @@ from unittest import mock
 
 import pytest
 
-from fedvault import Client, RefusedError, UnavailableError
+from fedvault import RefusedError, UnavailableError
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT, copy_home
+from tests.cluster.harness import TIMEOUT
 from tests.cluster.task_support import create_task
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
@@ -49,22 +49,19 @@ def test_member_whose_reserved_update_is_revoked_submits_another(cluster):
 
 
 @known_issue
-def test_near_copies_from_two_copies_of_a_home_are_not_saved_in_two_tasks(cluster, tmp_path):
-    """The copy's submission starts and ends while the first one's record is on its way to the ledger."""
-    cluster.run_round().save(tmp_path / "model")
-    create_task(cluster, "second", model=tmp_path / "model")
-    update, client = cluster.create_update(MEMBER, 2), cluster.get_client(MEMBER, "default")
-    copy_home(cluster.get_home(MEMBER), tmp_path / "home")
-    with (
-        mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError) as submit_record,
-        pytest.raises(CrashError),
-    ):
-        client.submit_update(update, parent=client.get_model(timeout=TIMEOUT), timeout=TIMEOUT)
+def test_near_copy_that_skips_the_checks_is_not_saved_in_a_second_task(cluster, tmp_path):
+    cluster.run_round().save(tmp_path)
+    create_task(cluster, "second", model=tmp_path)
+    update, first, second = (
+        cluster.create_update(MEMBER, 2),
+        *(cluster.get_client(MEMBER, task) for task in ("default", "second")),
+    )
+    first.submit_update(update, parent=first.get_model(timeout=TIMEOUT), timeout=TIMEOUT)
     near_copy = {name: values * (1 + 2**-20) for name, values in update.items()}
     try:
-        with Client(tmp_path / "home", task="second") as copy:
-            copy.submit_update(near_copy, parent=copy.get_model(timeout=TIMEOUT), timeout=TIMEOUT)
-        client.run(client.session.ledger.submit_record(*submit_record.call_args.args), TIMEOUT)
+        second.submit_update(
+            near_copy, parent=second.get_model(timeout=TIMEOUT), skip_checks=True, timeout=TIMEOUT
+        )
     except RefusedError as error:
         assert error.code == "replay"
         return

@@ -298,18 +298,33 @@ async def reserve_without_near_copy(
     assert parent is not None
     checked = await _list_other_task_rounds(session, session.ledger.head, parent)
     async with lock_reservations(session.home) if checked else nullcontext():
-        await _check_other_tasks(session, parent, checked, payload)
+        await check_other_tasks(session, parent, checked, payload)
         await asyncio.to_thread(reserve)
     # A submission to a task that this barrier lacks starts later, and finds the reservation.
     latest = await session.ledger.read_barrier()
     round_ids = await _list_other_task_rounds(session, latest, parent)
     if unchecked := [item for item in round_ids if item not in checked]:
         async with lock_reservations(session.home):
-            await _check_other_tasks(session, parent, unchecked, payload)
+            await check_other_tasks(session, parent, unchecked, payload)
     return latest
 
 
-async def _check_other_tasks(
+async def find_latest_parent_use(session: Session, parent: ModelReference) -> tuple[int, list[RoundId]]:
+    """Return the ledger index of the member's latest update on `parent` in another task, or else -1.
+
+    Also return the rounds of other tasks whose model equals `parent`.
+    """
+    round_ids = await _list_other_task_rounds(session, await session.ledger.read_barrier(), parent)
+    latest_index = -1
+    for task, number in map(split_round_id, round_ids):
+        ledger = session.ledger.for_task(task)
+        async for state in iterate_child_rounds(ledger, await ledger.resolve_task(), number):
+            if entry := state.find_update(session.home.name):
+                latest_index = max(latest_index, entry.ledger_index)
+    return latest_index, round_ids
+
+
+async def check_other_tasks(
     session: Session, parent: ModelReference, round_ids: list[RoundId], payload: memoryview
 ) -> None:
     """`round_ids` has the rounds of all tasks whose model equals `parent`."""
@@ -346,4 +361,4 @@ async def check_near_copies(session: Session, head: Head, payload: memoryview) -
     for task, number in map(split_round_id, round_ids):
         if task == ledger.task and (task, number) in restored:
             await _check_distances(session, head, number, _get_update_elements(session, payload), read_parent)
-    await _check_other_tasks(session, parent, round_ids, payload)
+    await check_other_tasks(session, parent, round_ids, payload)

@@ -6,9 +6,11 @@ from functools import partial
 
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client.blob_reads import derive_own_content_keys
+from fedvault.client.disclosure import check_other_tasks, find_latest_parent_use
 from fedvault.client.session import Session
 from fedvault.client.signing_keys import load_decryption_secret, load_submit_key
 from fedvault.client.updates import NewUpdate
+from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.blocks import RecordProof
@@ -31,12 +33,13 @@ from fedvault.shards.keys import derive_content_key, wrap_content_key
 
 @dataclass(frozen=True, slots=True)
 class EncodedUpdate:
-    """An update's statement, its hash table and its shards, and the caller's `reference`."""
+    """An update's statement, its hash table and its shards, and the caller's `reference` and `payload`."""
 
     statement: Statement
     table: bytes
     shards: list[memoryview]
     reference: str
+    payload: memoryview
 
 
 def _encode_shards(
@@ -58,7 +61,7 @@ def encode_again(session: Session, update: NewUpdate, statement: Statement) -> E
         for content_key in derive_own_content_keys(session, statement):
             blob, table, shards = _encode_shards(session, update, statement.blob.header, content_key)
             if blob == statement.blob:
-                return EncodedUpdate(statement, table, shards, update.origin.reference)
+                return EncodedUpdate(statement, table, shards, update.origin.reference, update.payload)
     return None
 
 
@@ -98,14 +101,18 @@ def encode_update(session: Session, head: Head, update: NewUpdate, round_id: Rou
         group_key.generation,
         wrap_content_key(content_key, group_key.get_round_key(header.round_number), consortium_id, header),
     )
-    return EncodedUpdate(statement, table, shards, update.origin.reference)
+    return EncodedUpdate(statement, table, shards, update.origin.reference, update.payload)
 
 
 class SignedUpdate:
     """An update with its upload authorization, under the submit key of `head`."""
 
-    def __init__(self, session: Session, head: Head, encoded: EncodedUpdate) -> None:
+    def __init__(
+        self, session: Session, head: Head, encoded: EncodedUpdate, *, skips_checks: bool = False
+    ) -> None:
         self._session, self.encoded, self._key = session, encoded, load_submit_key(session, head)
+        self._parent, self._skips_checks = head.state.round.parent, skips_checks
+        self._compared_index: int | None = None
         consortium_id, blob = session.genesis.consortium_id, encoded.statement.blob
         self.authorization = sign_statement(self._key, consortium_id, encoded.statement)
         # A bound method would form a reference cycle, which keeps the shards until a garbage collection.
@@ -125,14 +132,38 @@ class SignedUpdate:
 
     def sign_request(self, holders: tuple[int, ...]) -> SignedStatement:
         consortium_id, encoded = self._session.genesis.consortium_id, self.encoded
-        return sign_statement(self._key, consortium_id, encoded.statement, holders, encoded.reference)
+        return sign_statement(
+            self._key, consortium_id, encoded.statement, holders, encoded.reference, self._compared_index
+        )
 
     def _create_record(self, receipts: tuple[Receipt, ...]) -> UpdateRecord:
         return UpdateRecord(self.sign_request(list_holders(receipts)), receipts)
 
+    async def _compare_with_other_tasks(self) -> bool:
+        """Return whether another task has certified an update on the parent since the last call.
+
+        Raise RefusedError if this update is a near copy of one of them.
+        """
+        session, parent = self._session, self._parent
+        if parent is None:
+            return False
+        latest_index, round_ids = await find_latest_parent_use(session, parent)
+        if latest_index < 0 or latest_index == self._compared_index:
+            return False
+        if not self._skips_checks:
+            await check_other_tasks(session, parent, round_ids, self.encoded.payload)
+        self._compared_index = latest_index
+        return True
+
     async def certify(self) -> RecordProof:
         """Complete the upload, and commit its record. The proof may be that of an earlier, equal update."""
-        return await certify_blob(self._session.ledger, self.upload, self._create_record)
+        while True:
+            try:
+                return await certify_blob(self._session.ledger, self.upload, self._create_record)
+            except RefusedError as error:
+                # The ledger refuses a request that omits the member's latest update on the same parent.
+                if error.code != "replay" or not await self._compare_with_other_tasks():
+                    raise
 
 
 class _ShardSender:

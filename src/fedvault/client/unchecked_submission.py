@@ -33,7 +33,7 @@ class _UncheckedSubmission(Submission):
         # The record keeps a later checked submission from conflicting with this one.
         reserve_round(self.session.home, self.round_id, self.update.fingerprint)
         encoded = encode_update(self.session, self.head, self.update, self.round_id)
-        return SignedUpdate(self.session, self.head, encoded)
+        return SignedUpdate(self.session, self.head, encoded, skips_checks=True)
 
     async def reserve_round(self, signed: SignedUpdate, *, is_dry_run: bool) -> None:
         return None

@@ -14,6 +14,7 @@ from fedvault.formats.statements import (
     ApprovedManifest,
     AttestedManifest,
     CertificationRequest,
+    ComparedRequest,
     Manifest,
     MemberSignature,
     MemberSignatures,
@@ -30,7 +31,7 @@ Receipts: TypeAlias = Annotated[tuple[Receipt, ...], Meta(max_length=MAX_SHARD_C
 class UpdateRecord(Struct, frozen=True, tag="update"):
     """A member's certification request, with the receipts of the holders that it names."""
 
-    signed: SignedStatement | CertificationRequest
+    signed: SignedStatement | CertificationRequest | ComparedRequest
     receipts: Receipts
 
 
@@ -132,8 +133,8 @@ class ModelRecord(Struct, frozen=True, tag="model"):
 class EvidenceRecord(Struct, frozen=True, tag="evidence"):
     """Two certification requests of one member for one round, with different fingerprints."""
 
-    first: SignedStatement | CertificationRequest
-    second: SignedStatement | CertificationRequest
+    first: SignedStatement | CertificationRequest | ComparedRequest
+    second: SignedStatement | CertificationRequest | ComparedRequest
 
 
 class AttestationEvidenceRecord(Struct, frozen=True, tag="attestation_evidence"):

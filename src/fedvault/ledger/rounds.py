@@ -68,6 +68,7 @@ def certify_update(transition: Transition, record: UpdateRecord) -> None:
     if transition.config.version > 2:
         copies.check_no_copy(tables, transition.config, round_state, fingerprint)
         copies.record_use(tables, fingerprint, use)
+        copies.record_parent_use(tables, transition.config, record.signed, transition.ledger_index)
     _certify_blob(transition, statement.blob, fingerprint, record.receipts)
     tables.put(fingerprint_key, use)
     entry = UpdateEntry(member, fingerprint, transition.ledger_index)

@@ -20,6 +20,7 @@ class Table(Enum):
     FIRST_USE = b"F"  # fingerprint, task: FingerprintEntry of any member; see `ledger.copies`
     NOTABLE_CHANGE = b"L"  # kind, organization and task: NotableChange
     NODE_STATES = b"N"  # config digest: (digest of its CONFIG row, the nodes' states that this row lacks)
+    PARENT_USE = b"P"  # parent fingerprint, member: (task, ledger index) of its latest update
     ROUND_KEYS = b"S"  # round, key name and member: the keys that the member has held during the round
     EXECUTION = b"X"  # ledger index: ExecutionEntry; no key part: the latest such index
     AUDIT = b"a"  # round, ledger index: AuditEntry

@@ -1,9 +1,14 @@
 """Members and record helpers that the tests of the ledger's rules share."""
 
+from msgspec.structs import replace
+
 from fedvault.errors import FedvaultError
+from fedvault.formats.blobs import list_holders
+from fedvault.formats.statements import sign_statement
 from fedvault.ledger.rules import apply_record
 from fedvault.ledger.tables import Tables
 from fedvault.ledger.transition import DuplicateRecordError, Transition
+from tests.support.consortium import get_key
 
 MEMBERS = [f"member-{index:02}" for index in range(4)]
 MEMBER = MEMBERS[0]
@@ -28,3 +33,11 @@ def commit_updates(consortium, ledger, members):
     updates = [consortium.create_update(ledger.head, member) for member in members]
     consortium.commit(ledger, *updates)
     return updates
+
+
+def sign_as_compared(consortium, record, compared_index):
+    """Return the update `record` with a ComparedRequest, under its member's first submit key."""
+    statement = record.signed.statement
+    fields = statement, list_holders(record.receipts), "", compared_index
+    key = get_key(statement.member, "submit")
+    return replace(record, signed=sign_statement(key, consortium.consortium_id, *fields))

@@ -8,7 +8,7 @@ from fedvault.formats.statements import Exclusion
 from tests.support.consortium import create_digest
 from tests.support.governance import build_task_creation
 from tests.support.ledger_scenario import Scenario
-from tests.unit.ledger.support import MEMBER, commit_updates, get_outcome
+from tests.unit.ledger.support import MEMBER, commit_updates, get_outcome, sign_as_compared
 
 TASK = "copy"
 
@@ -42,7 +42,8 @@ class RepeatedUpdate(Scenario):
         heads = map(self.ledger.head.for_task, ("default", TASK))
         fingerprint = fingerprint or self.fingerprint
         updates = (self.consortium.create_update(head, MEMBER, fingerprint=fingerprint) for head in heads)
-        return [get_outcome(self.ledger, update) for update in updates]
+        compared = (sign_as_compared(self.consortium, update, self.state.record_count) for update in updates)
+        return [get_outcome(self.ledger, update) for update in compared]
 
 
 @pytest.fixture
