@@ -630,3 +630,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1301](1301-a-reinstated-auditor-read-a-withheld-task.md) | A reinstated auditor read a withheld task | Holds |
 | [1302](1302-a-watch-in-a-read-only-home.md) | A watch in a read-only home stopped auditing | Holds |
 | [1303](1303-a-lock-file-of-root.md) | A lock file of root refused the home's owner | Holds |
+| [1223](1223-compared-requests.md) | Two copies of a home saved near copies in two tasks | Holds |
+| [1224](1224-a-former-reader-still-repairs.md) | A former reader still repairs | Holds |
