@@ -155,6 +155,8 @@ def test_false_exclusion_as_unreadable_is_not_confirmed_and_alerts_every_member(
 
 
 def test_true_exclusion_of_a_corrupt_payload_is_verified(cluster):
+    # A later test's task starts from model 0, so its members must be able to read their updates of round 1.
+    cluster.run_round()
     current = ControlledRound(cluster)
     update = CraftedUpdate(cluster, MEMBERS[0], current.updates[MEMBERS[0]])
     update.change_statement(wrapped_key=update.statement.wrapped_key[::-1])
