@@ -150,7 +150,9 @@ class Session:
         geometry = self._get_update_geometry()
         for size in (self.definition.update_length, geometry.shard_count * geometry.shard_bytes):
             # memset releases the GIL. The buffer returns to the pool when the call ends.
-            ctypes.memset((ctypes.c_ubyte * size).from_buffer(self.buffers.allocate(size)), 0, size)
+            # If memory is short, the submission's own allocation reports it.
+            with suppress(OSError, MemoryError):
+                ctypes.memset((ctypes.c_ubyte * size).from_buffer(self.buffers.allocate(size)), 0, size)
 
     async def connect_holders(self, round_number: int | None) -> None:
         """Start to open the data connections to an update's likely holders, without waiting for them."""

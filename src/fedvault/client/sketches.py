@@ -23,7 +23,8 @@ def compute_sketch(elements: "Elements") -> bytes:
         stream = blake3(start.to_bytes(8)).digest(SUM_COUNT * BLOCK_ROWS // 8)
         signs = 2.0 * np.unpackbits(np.frombuffer(stream, np.uint8)).reshape(SUM_COUNT, BLOCK_ROWS) - 1
         with np.errstate(all="ignore"):
-            sums += signs @ block.reshape(BLOCK_ROWS, ROW_ELEMENTS)
+            # `@` calls OpenBLAS, which exits the process if it cannot allocate its buffer.
+            sums += np.einsum("ij,jk->ik", signs, block.reshape(BLOCK_ROWS, ROW_ELEMENTS))
     return sums.tobytes()
 
 

@@ -1,5 +1,6 @@
 """`fedvault submit`, `revoke`, `update get` and `fingerprint`."""
 
+import importlib
 import threading
 from pathlib import Path
 
@@ -64,9 +65,11 @@ def submit(
     """
     if (round_number is None) == (parent is None):
         raise click.UsageError("expected exactly one of --round and --parent")
+    # OpenBLAS exits the process if the buffers have left it no memory, so it loads first.
+    importlib.import_module("numpy")
     with open_client(home) as client:
         client.run(client.session.open_task(), timeout)
-        # This thread meanwhile imports numpy and reads the adapter: 0.1 s less at 60 MB (journal/97).
+        # This thread meanwhile reads the adapter (journal/97).
         threading.Thread(target=client.session.prefault_buffers).start()
         certificate = client.submit_update(
             adapter,
