@@ -29,18 +29,22 @@ def model_options(function: F) -> F:
     )
 
 
-def load_initial_model(model: Path | None, layout: Path | None) -> "tuple[AdapterSpec, memoryview]":
+def load_initial_model(
+    model: Path | None, layout: Path | None, max_layout_elements: int | None = None
+) -> "tuple[AdapterSpec, memoryview]":
     """Return the adapter spec and model 0's payload."""
     from fedvault.adapters.reader import create_spec
-    from fedvault.local_cluster.synthetic import load_layout
+    from fedvault.local_cluster.synthetic import MAX_LAYOUT_ELEMENTS, load_layout
 
     if (model is None) == (layout is None):
         raise click.UsageError("expected exactly one of --model and --layout")
-    return load_layout(layout) if model is None else create_spec(model)
+    if model is not None:
+        return create_spec(model)
+    return load_layout(layout, max_element_count=max_layout_elements or MAX_LAYOUT_ELEMENTS)
 
 
 def load_pinned_model(
-    model: Path | None, layout: Path | None, base_model: str | None
+    model: Path | None, layout: Path | None, base_model: str | None, max_layout_elements: int | None = None
 ) -> "tuple[AdapterSpec, memoryview]":
     """Like load_initial_model, but the spec pins the base model if its checkpoint is on this machine.
 
@@ -49,7 +53,7 @@ def load_pinned_model(
     from fedvault.adapters import base_model as checkpoints
     from fedvault.client.model_card import read_card_base_digest
 
-    spec, payload = load_initial_model(model, layout)
+    spec, payload = load_initial_model(model, layout, max_layout_elements)
     name, revision = checkpoints.get_base_name(spec)
     if name and (name.startswith(("/", ".", "~")) or os.path.isdir(name)):
         print_progress(

@@ -56,7 +56,7 @@ def _create_default_layout() -> _Layout:
     return _Layout("float32", tensors)
 
 
-def _read_layout(path: Path) -> _Layout:
+def _read_layout(path: Path, max_element_count: int) -> _Layout:
     try:
         layout = msgspec.convert(json.loads(read_text_file(path, MAX_LAYOUT_BYTES)), _Layout)
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
@@ -64,9 +64,9 @@ def _read_layout(path: Path) -> _Layout:
             f'{error}; expected JSON like {{"dtype": "float32", "tensors": [[NAME, [ROWS, COLUMNS]], ...]}}'
         ) from error
     element_count = sum(math.prod(shape) for _, shape in layout.tensors)
-    if element_count > MAX_LAYOUT_ELEMENTS:
+    if element_count > max_element_count:
         raise InvalidInputError(
-            f"the tensors have {element_count} elements, expected at most {MAX_LAYOUT_ELEMENTS}"
+            f"the tensors have {element_count} elements, expected at most {max_element_count}"
         )
     return layout
 
@@ -94,14 +94,16 @@ def _shrink_shape(shape: tuple[int, ...], scale: int) -> tuple[int, ...]:
     )
 
 
-def load_layout(path: str | os.PathLike[str] | None = None, scale: int = 1) -> tuple[AdapterSpec, memoryview]:
+def load_layout(
+    path: str | os.PathLike[str] | None = None, scale: int = 1, max_element_count: int = MAX_LAYOUT_ELEMENTS
+) -> tuple[AdapterSpec, memoryview]:
     """Return the spec of a layout file, or of the built-in 60 MB layout, and model 0's float32 payload.
 
     Model 0 has PEFT's initial values: each lora_A is uniform and every other tensor is zero.
     `scale` divides each tensor's largest dimension. Raises InvalidInputError for a bad file.
     """
     with prefix_errors(path):
-        layout = _create_default_layout() if path is None else _read_layout(Path(path))
+        layout = _create_default_layout() if path is None else _read_layout(Path(path), max_element_count)
         keys_by_name = normalize_names(key for key, _ in layout.tensors)
     shapes = dict(layout.tensors)
     tensors = tuple(TensorSpec(name, _shrink_shape(shapes[key], scale)) for name, key in keys_by_name.items())

@@ -37,20 +37,32 @@ def test_member_has_at_most_64_storage_nodes(tmp_path):
     assert "64" in run_cli("found", "member", *options, "--home", tmp_path / "home", expected_status=2).stderr
 
 
-@pytest.mark.parametrize("option", ["--config", "--layout"])
-def test_endless_file_is_refused(tmp_path, option):
-    options = {"--layout": write_small_layout(tmp_path)} | {option: "/dev/zero"}
+def run_with_data_limit(*arguments):
     script = (
         f"import resource; resource.setrlimit(resource.RLIMIT_DATA, ({MAX_DATA_BYTES},) * 2);"
         "from fedvault.cli.main import main; main()"
     )
+    return subprocess.run([sys.executable, "-c", script, *arguments], capture_output=True, text=True)
+
+
+def test_oversized_layout_of_a_task_is_refused_before_its_allocation(tmp_path):
+    tensors = [["layer.lora_A.weight", [1, 2**29]], ["layer.lora_B.weight", [8, 1]]]
+    (path := tmp_path / "layout.json").write_text(json.dumps({"dtype": "float32", "tensors": tensors}))
+    options = ["--create-task", "large", "--layout", path, "--reason", "test", "--home", tmp_path]
+    result = run_with_data_limit("governance", "propose", *options)
+    assert result.returncode == 2 and f"expected at most {2**29}" in result.stderr
+
+
+@pytest.mark.parametrize("option", ["--config", "--layout"])
+def test_endless_file_is_refused(tmp_path, option):
+    options = {"--layout": write_small_layout(tmp_path)} | {option: "/dev/zero"}
     arguments = [
         "cluster",
         "init",
         tmp_path / "cluster",
         *(item for pair in options.items() for item in pair),
     ]
-    result = subprocess.run([sys.executable, "-c", script, *arguments], capture_output=True, text=True)
+    result = run_with_data_limit(*arguments)
     assert result.returncode == 2 and "/dev/zero: expected a file of at most" in result.stderr
 
 

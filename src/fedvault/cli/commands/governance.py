@@ -208,11 +208,14 @@ def propose(
     from fedvault.governance.proposals import submit_proposal
     from fedvault.governance.task_drafts import NewTask, depends_on_selected_task
     from fedvault.governance.upgraded_copies import add_upgraded_copies
+    from fedvault.ledger.task_changes import MAX_ELEMENT_COUNT
 
-    sources = [options.pop(name) for name in ("model", "layout", "base_model")]
-    if create_task is None and any(sources):
+    model, layout, base_model = (options.pop(name) for name in ("model", "layout", "base_model"))
+    if create_task is None and (model or layout or base_model):
         raise click.UsageError("--model, --layout and --base-model need --create-task")
-    new_task = None if create_task is None else NewTask(create_task, *load_pinned_model(*sources))
+    new_task = None
+    if create_task is not None:
+        new_task = NewTask(create_task, *load_pinned_model(model, layout, base_model, MAX_ELEMENT_COUNT))
 
     async def submit(session: "Session") -> "ProposalStatus":
         draft_index = (await session.ledger.read_barrier()).state.record_count
