@@ -632,3 +632,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1303](1303-a-lock-file-of-root.md) | A lock file of root refused the home's owner | Holds |
 | [1223](1223-compared-requests.md) | Two copies of a home saved near copies in two tasks | Holds |
 | [1224](1224-a-former-reader-still-repairs.md) | A former reader still repairs | Holds |
+| [1280](1280-submit-without-memory.md) | `submit` without memory exited with the status of corrupt data | Holds |
+| [1281](1281-oversized-layout-of-a-task.md) | A task's oversized layout was allocated before its refusal | Holds |
