@@ -288,13 +288,15 @@ class ServerConnection(ControlConnection):
     ) -> None:
         is_active = self._tasks.pop(call_id, None) is not None
         error = UnavailableError("the handler was cancelled") if task.cancelled() else task.exception()
+        # A key that was removed while the handler waited gets no result. It gets no error either, because
+        # the removal may have caused that, and only the key's refusal makes the client offer its next key.
+        is_deliverable = is_active and self._check_authorization()
         if error is not None:
-            if is_active:
+            if is_deliverable:
                 self._fail_call(call_id, error)
             else:
                 report_exception(error)
-        # A long poll must not deliver its result to a key that was removed while it waited.
-        elif is_active and self._check_authorization():
+        elif is_deliverable:
             use_result(call_id, task.result())
         else:
             discard_result(task.result())

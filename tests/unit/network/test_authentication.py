@@ -10,6 +10,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
+from fedvault.errors import RefusedError
 from fedvault.formats.encoding import encode
 from fedvault.network import dispatch, frames, tls
 from fedvault.network.certificate import encode_certificate
@@ -130,6 +131,25 @@ async def test_authorization_is_live():
         started.clear()
         await expect_error(pool.call(endpoint, Echo(), bytes), "unauthorized")
         assert not started.is_set()
+
+
+@run_async
+async def test_call_whose_handler_refuses_a_key_that_was_replaced_meanwhile_is_repeated_with_the_new_one():
+    authorized = {CLIENT_KEY.public_key: CLIENT}
+
+    async def handle_call(call):
+        if authorized.pop(CLIENT_KEY.public_key, None):
+            authorized[OTHER_KEY.public_key] = CLIENT
+        if call.peer_key not in authorized:
+            raise RefusedError("the sender has no identity")
+        return call.peer_key
+
+    async with start_pair(handle_call, find_identity=authorized.get) as (_, endpoint, _):
+        pool = ConnectionPool(CLIENT_KEY, load_keys=lambda: [OTHER_KEY, CLIENT_KEY])
+        try:
+            assert await pool.call(endpoint, Echo(), bytes) == OTHER_KEY.public_key
+        finally:
+            await pool.close()
 
 
 @run_async
