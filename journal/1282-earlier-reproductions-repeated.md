@@ -27,4 +27,4 @@ In one of three runs, the validators declared the restoring node lost. Its start
 
 - With 7 members and a region of 8 nodes down, the validators declared 6 lost, and the repair did not finish in 150 s. Once the owners had declared the other two, it took 3 s and lost nothing. The two
   controls also waited in vain for a second member's nodes to be declared. That fits the floor of 520.
-- 60 `Client` objects of 15 tasks in one process finished no round in 5 minutes. The script passed on 0.2. The cause is unknown.
+- 60 `Client` objects of 15 tasks in one process finished no round in 5 minutes. The script passed on 0.2. The cause is unknown; garbage collection took about 40% of the time in one sample.
