@@ -635,3 +635,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1280](1280-submit-without-memory.md) | `submit` without memory exited with the status of corrupt data | Holds |
 | [1281](1281-oversized-layout-of-a-task.md) | A task's oversized layout was allocated before its refusal | Holds |
 | [1304](1304-a-reservation-during-a-key-rotation.md) | A submission was refused during its member's key rotation | Holds |
+| [1282](1282-earlier-reproductions-repeated.md) | The earlier reproductions, repeated | Holds |
