@@ -25,6 +25,7 @@ from fedvault.integrations.updates import RepeatedUpdateError, Tensors, check_de
 from fedvault.runtime.arguments import check_arguments
 
 if _HAS_PEFT := find_spec("peft") is not None:
+    from fedvault.integrations.client_optimizers import StateKeys
     from fedvault.integrations.model_observer import ModelObserver
 if _HAS_TORCH := find_spec("torch") is not None:
     from fedvault.integrations.optimizers import clear_state_at_first_step
@@ -98,6 +99,8 @@ class _FlowerMember:
         self._pending_report: tuple[int, Mapping[str, float], int] | None = None
         self._step_seconds = 0.0
         self._previous_update: Tensors | None = None
+        self._state_keys = StateKeys() if _HAS_PEFT else None
+        self._clear_once: Callable[[Any], None] | None = None
         self._is_model_observed = self._is_dependence_checked = False
 
     def report_metrics(self, model: Model, names: Sequence[str]) -> None:
@@ -127,10 +130,11 @@ class _FlowerMember:
     def complete_round(self, model: Model, config: Mapping[str, Any]) -> Model:
         """Train from `model`, submit the result, and return the model to train from next."""
         with ExitStack() as stack:
+            self._clear_once = None
             if self._participant.needs_state_reset(self._trained_round):
                 self._node.clear_state()
                 if _HAS_TORCH:
-                    stack.enter_context(clear_state_at_first_step())
+                    self._clear_once = stack.enter_context(clear_state_at_first_step())
             self._trained_round, tensors = model.next_round, self._participant.start_tensors
             while True:
                 tensors = self._train_update(model, config, tensors)
@@ -178,7 +182,11 @@ class _FlowerMember:
     def _call_train(self, config: Mapping[str, Any], start: Tensors) -> Tensors:
         spec = self._participant.spec
         observer = self._create_observer(start)
-        with observer.observe_models() if observer else nullcontext():
+        with (
+            observer.observe_models(state_keys=self._state_keys, clear_once=self._clear_once)
+            if observer
+            else nullcontext()
+        ):
             tensors = self._node.train(self._order_tensors(start), config)
         update = PayloadLayout(spec).get_tensors(build_payload(tensors, spec))
         self._is_model_observed = bool(observer and observer.check_update(update))
@@ -219,7 +227,8 @@ def run_flower_client(
     `fit_config` is a strategy's on_fit_config_fn. `run_config` overrides that of the pyproject.toml in
     `app_directory`, and the plan overrides all three. `timeout` bounds each wait, in seconds.
     `allow_unchecked_model` accepts a client that trains no PeftModel on the calling thread, a quantization
-    that cannot be checked, and optimizer hooks that change the adapter.
+    that cannot be checked, optimizer hooks that change the adapter, and an optimizer's tensors outside its
+    state.
     """
     check_metric_names(reported_metrics)
     node = FlowerNode(flower_client, node_config or {})

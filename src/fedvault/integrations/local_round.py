@@ -21,9 +21,6 @@ from fedvault.integrations import optimizers
 from fedvault.integrations.optimizers import sample_elements
 from fedvault.integrations.step_hooks import CHANGE_ADVICE, HookMonitor
 
-# An optimizer creates a copy of the weights within its first steps; later the two can be far apart.
-_COPY_SEARCH_STEP_COUNT = 32
-
 
 class Progress(msgspec.Struct):
     """The state of a LocalRound, which checkpoints store."""
@@ -138,7 +135,7 @@ class LocalRound:
         self._hook_monitor.restore_hooks()
         self._hook_monitor.check_hooks()
         self.progress.step_count += 1
-        if self.progress.step_count <= _COPY_SEARCH_STEP_COUNT:
+        if self.progress.step_count <= optimizers.COPY_SEARCH_STEP_COUNT:
             self._find_weight_copies()
         self._sample = sample_elements(self._parameters)
 

@@ -1,9 +1,8 @@
 """Checks the PeftModel inside training code that exposes only arrays, such as a Flower client."""
 
-import gc
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 from weakref import WeakSet
@@ -24,7 +23,8 @@ from fedvault.adapters.peft_models import (
 )
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
-from fedvault.integrations.optimizers import reset_weight_copies
+from fedvault.integrations.client_optimizers import ClientOptimizers, StateKeys
+from fedvault.integrations.instances import find_instances
 from fedvault.integrations.step_hooks import HookMonitor
 from fedvault.integrations.thread_hooks import register_thread_hook
 from fedvault.integrations.updates import Tensors
@@ -52,9 +52,8 @@ def _find_peft_models(module: Any) -> list[Any]:
         return models
     if not (layers := {item for item in module.modules() if isinstance(item, BaseTunerLayer)}):
         return []
-    # A module has no reference to its parent. isinstance would evaluate the lazy proxies of other libraries.
-    models = [item for item in gc.get_objects() if issubclass(type(item), PeftModel)]
-    return [model for model in models if not layers.isdisjoint(model.modules())]
+    # A module has no reference to its parent.
+    return [model for model in find_instances(PeftModel) if not layers.isdisjoint(model.modules())]
 
 
 def _get_trainable_base_tensors(model: Any) -> dict[str, Any]:
@@ -95,15 +94,25 @@ class ModelObserver:
         self._spec, self._start, self._base_model_directory = spec, start, base_model_directory
         self._allow_unchecked_model = allow_unchecked_model
         self._hook_monitor: HookMonitor | None = None
+        self._optimizers: ClientOptimizers | None = None
         self._errors: list[str] = []
         self._has_reference_pass = False
         self._model: Any = None
         self._base_checksums: dict[str, tuple[Any, int]] = {}
 
     @contextmanager
-    def observe_models(self, *, needs_gradients: bool = True) -> Iterator[None]:
-        """Check each PeftModel when any part of its adapter first runs on this thread."""
-        seen_modules, seen_optimizers, thread_id = WeakSet[Any](), WeakSet[Any](), threading.get_ident()
+    def observe_models(
+        self,
+        *,
+        needs_gradients: bool = True,
+        state_keys: StateKeys | None = None,
+        clear_once: Callable[[Any], None] | None = None,
+    ) -> Iterator[None]:
+        """Check each PeftModel when any part of its adapter first runs on this thread.
+
+        `state_keys` and `clear_once` are the arguments of ClientOptimizers.
+        """
+        seen_modules, thread_id = WeakSet[Any](), threading.get_ident()
 
         def check_module(module: Any, inputs: Any) -> None:
             if torch.compiler.is_compiling() or threading.get_ident() != thread_id:
@@ -134,13 +143,14 @@ class ModelObserver:
                         for name, item in _get_trainable_base_tensors(model).items()
                     }
                     handle.remove()
+                    if needs_gradients:
+                        self._optimizers = ClientOptimizers(model, state_keys or StateKeys(), clear_once)
 
         def prepare_step(optimizer: Any) -> None:
             if self._model is None:
                 return
-            if optimizer not in seen_optimizers:
-                seen_optimizers.add(optimizer)
-                reset_weight_copies(optimizer, get_adapter_parameters(self._model))
+            if self._optimizers:
+                self._optimizers.prepare_step(optimizer)
             if not self._allow_unchecked_model:
                 self._hook_monitor = self._hook_monitor or HookMonitor(get_adapter_parameters(self._model))
                 self._hook_monitor.wrap_hooks(optimizer)
@@ -151,6 +161,8 @@ class ModelObserver:
                 register_thread_hook(prepare_step),
             ):
                 yield
+            if self._optimizers:
+                self._optimizers.finish_call()
         finally:
             if self._hook_monitor:
                 self._hook_monitor.restore_hooks()
@@ -171,6 +183,8 @@ class ModelObserver:
             return False
         if self._hook_monitor:
             self._hook_monitor.check_hooks()
+        if self._optimizers and not self._allow_unchecked_model:
+            self._optimizers.check_tensors()
         for name, (tensor, checksum) in self._base_checksums.items():
             if _compute_checksum(tensor) != checksum:
                 advice = STATISTICS_ADVICE if ".running_" in name else "Set its requires_grad to False"

@@ -6,26 +6,30 @@ import inspect
 import logging
 import sys
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import PurePath
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
-from weakref import WeakSet
 
 import torch
 
 from fedvault.errors import InvalidInputError
+from fedvault.integrations.instances import find_instances
 from fedvault.integrations.thread_hooks import register_thread_hook
 
 _SAMPLED_ELEMENTS_PER_TENSOR = 256
 # The distance is relative to the weights' norm. Moments and other gradient statistics have a distance of
 # about 1 or more.
 _MAX_COPY_DISTANCE = 0.25
+_MIN_COPY_ELEMENT_COUNT = 32
+# An optimizer creates a copy of the weights within its first steps; later the two can be far apart.
+COPY_SEARCH_STEP_COUNT = 32
 # Subclasses of Tensor hold quantized moments.
 _PLAIN_TENSOR_TYPES = (torch.Tensor, torch.nn.Parameter)
 # Each optimizer of bitsandbytes refers to these singletons, which list tensors of every model in the process.
 _REGISTRY_TYPE_NAMES = ("GlobalOptimManager", "GlobalPageManager")
+_NO_STATE: dict[Any, Any] = {}
 HOOK_ATTRIBUTES = ("_optimizer_step_pre_hooks", "_optimizer_step_post_hooks")
 
 
@@ -38,7 +42,17 @@ def sample_elements(tensors: Sequence[Any]) -> Any:
 
 
 def get_optimized_tensors(optimizer: Any) -> set[Any]:
-    return {tensor for group in optimizer.param_groups for tensor in group["params"]}
+    return {tensor for group in _get_groups(optimizer) for tensor in group["params"]}
+
+
+def _get_groups(optimizer: Any) -> Any:
+    """A wrapper need not have the attributes of torch.optim.Optimizer."""
+    return getattr(optimizer, "param_groups", ())
+
+
+def get_state(optimizer: Any) -> Any:
+    state = getattr(optimizer, "state", None)
+    return state if isinstance(state, dict) else _NO_STATE
 
 
 def check_optimizer(optimizer: Any, parameters: Sequence[Any], model_tensors: Iterable[Any] = ()) -> None:
@@ -59,7 +73,16 @@ def check_optimizer(optimizer: Any, parameters: Sequence[Any], model_tensors: It
             "of DeepSpeed, so training would not start from the global model. Use DDP, and an optimizer of "
             "model.parameters()"
         )
-    _check_attributes(optimizer, parameters, model_tensors)
+    for name, _ in find_unmanaged_tensors(optimizer, parameters, model_tensors):
+        raise create_unmanaged_error(name)
+
+
+def create_unmanaged_error(name: str) -> InvalidInputError:
+    return InvalidInputError(
+        f"{name} has tensors with the adapter's shapes outside optimizer.state, or uses a global variable "
+        "that has, so they would not follow the global model or a rollback. Keep them in "
+        "optimizer.state[parameter]"
+    )
 
 
 def _is_library_module(name: object) -> bool:
@@ -100,9 +123,11 @@ def _list_references(item: Any) -> list[Any]:
     # Classes, modules, frames and loggers lead to every object of the process.
     if issubclass(type(item), type | ModuleType | FrameType | logging.Logger):
         return []
-    # Each optimizer has its own check.
-    if issubclass(type(item), torch.Tensor | torch.optim.Optimizer):
+    if issubclass(type(item), torch.Tensor):
         return []
+    # The attributes of each optimizer that `list_optimizers` returns have their own check.
+    if issubclass(type(item), torch.optim.Optimizer):
+        return [get_state(item)]
     if type(item).__name__ in _REGISTRY_TYPE_NAMES and type(item).__module__.startswith("bitsandbytes."):
         return []
     return gc.get_referents(item)
@@ -119,67 +144,159 @@ def _find_matrices(value: Any) -> list[Any]:
     return [tensor for tensor in tensors if tensor.ndim > 1 and tensor.layout == torch.strided]
 
 
-def _check_attributes(optimizer: Any, parameters: Sequence[Any], model_tensors: Iterable[Any]) -> None:
-    """Only entries of optimizer.state move to each round's parent, and are cleared after a rollback."""
+def find_unmanaged_tensors(
+    optimizer: Any, parameters: Sequence[Any], model_tensors: Iterable[Any]
+) -> Iterator[tuple[str, Any]]:
+    """Yield the location and value of each tensor of `optimizer` that may keep an earlier round's weights.
+
+    Only entries of optimizer.state[parameter] move to each round's parent.
+    """
     optimizers, shapes = list_optimizers(optimizer), {parameter.shape for parameter in parameters}
-    known = _find_matrices(
-        [*parameters, *model_tensors, *((item.state, item.param_groups) for item in optimizers)]
-    )
-    known_addresses = {tensor.data_ptr() for tensor in known}
+    optimized = list({tensor for item in optimizers for tensor in get_optimized_tensors(item)})
+    managed = [value for _, _, value in list_state_tensors(optimizer, [*parameters, *optimized])]
+    known = {
+        tensor.data_ptr() for tensor in _find_matrices([*parameters, *model_tensors, optimized, managed])
+    }
+    for item in optimizers:
+        # A rollback clears the rest of the state, such as projections, but no copy in it would move.
+        for tensor in _find_matrices(get_state(item)):
+            is_new = tensor.data_ptr() not in known
+            if is_new and any(
+                _is_copy([tensor], [other]) for other in parameters if other.shape == tensor.shape
+            ):
+                yield f"{type(item).__name__}.state", tensor
+            known.add(tensor.data_ptr())
     for item in optimizers:
         # A hook may keep an average of the weights. HookMonitor checks that it changes none.
         attributes = {name: value for name, value in vars(item).items() if name not in HOOK_ATTRIBUTES}
         members = [entry for namespace in _list_namespaces(type(item)) for entry in namespace.items()]
         for name, value in [("step", type(item).step), *members, *attributes.items()]:
-            addresses = {tensor.data_ptr() for tensor in _find_matrices(value) if tensor.shape in shapes}
-            if not addresses <= known_addresses:
-                raise InvalidInputError(
-                    f"{type(item).__name__}.{name} has tensors with the adapter's shapes outside "
-                    "optimizer.state, or uses a global variable that has, so they would not follow the "
-                    "global model or a rollback. Keep them in optimizer.state[parameter]"
-                )
+            for tensor in _find_matrices(value):
+                if tensor.shape in shapes and tensor.data_ptr() not in known:
+                    yield f"{type(item).__name__}.{name}", tensor
+
+
+def _is_optimizer_type(owner: type) -> bool:
+    """A wrapper need not be a subclass of torch.optim.Optimizer."""
+    if issubclass(owner, torch.optim.Optimizer):
+        return True
+    namespaces = [vars(base) for base in owner.__mro__]
+    if not any("step" in names for names in namespaces) or issubclass(owner, torch.nn.Module):
+        return False
+    return any("zero_grad" in names or "param_groups" in names for names in namespaces)
+
+
+def _list_wrapped_optimizers(wrapper: Any) -> list[Any]:
+    found = []
+    for value in list(getattr(wrapper, "__dict__", {}).values()):
+        is_sequence = issubclass(type(value), list | tuple)
+        items = value.values() if issubclass(type(value), dict) else value if is_sequence else [value]
+        found += [item for item in list(items) if issubclass(type(item), torch.optim.Optimizer)]
+    return found
 
 
 def list_optimizers(optimizer: Any) -> list[Any]:
     """Return `optimizer` and those that it wraps, as Accelerate, Lookahead and layer-wise optimizers do."""
     found = [optimizer]
     for wrapper in found:
-        for value in vars(wrapper).values():
-            items = (
-                value.values() if isinstance(value, dict) else value if isinstance(value, list) else [value]
-            )
-            found += [item for item in items if isinstance(item, torch.optim.Optimizer) and item not in found]
+        for item in _list_wrapped_optimizers(wrapper):
+            found += [] if item in found else [item]
     return found
+
+
+def find_outermost_optimizers(parameters: Iterable[Any] | None = None) -> list[Any]:
+    """Return each optimizer of the process that no other wraps, and that trains any of `parameters`.
+
+    torch's step hooks omit a wrapper that does not call Optimizer.__init__, and nothing refers back to it.
+    """
+    tensors = None if parameters is None else set(parameters)
+    trees = [list_optimizers(item) for item in find_instances(object, _is_optimizer_type)]
+    found, wrapped_ids = [], set[int]()
+    for tree in sorted(trees, key=len, reverse=True):
+        inner = [item for item in tree if issubclass(type(item), torch.optim.Optimizer)]
+        trained = {tensor for item in inner for tensor in get_optimized_tensors(item)}
+        if id(tree[0]) not in wrapped_ids and (trained if tensors is None else trained & tensors):
+            found.append(tree[0])
+            wrapped_ids.update(map(id, tree))
+    return found
+
+
+def _reset_untrained_state(optimizer: Any) -> bool:
+    """Return whether the state has only zeros and copies of the weights, and if so reset the copies."""
+    state = get_state(optimizer)
+    parameters = [key for key in state if isinstance(key, torch.Tensor)]
+    if len(parameters) != len(state):
+        return False
+    keys = find_weight_copy_keys(optimizer, parameters)
+    copy_ids = {id(value) for key, _, value in list_state_tensors(optimizer, parameters) if key in keys}
+    values = (value for entries in state.values() for _, value in _flatten_entries("", entries))
+    if not all(id(value) in copy_ids or _is_zero(value) for value in values):
+        return False
+    reset_weight_copies(optimizer, parameters, keys)
+    return True
+
+
+def _is_zero(value: Any) -> bool:
+    if type(value) in _PLAIN_TENSOR_TYPES:
+        return value.layout == torch.strided and not value.any()
+    return isinstance(value, int | float) and value == 0
 
 
 def clear_state(optimizer: Any) -> None:
     """Delete the moments and copies of the weights. The next step initializes them, as the first one did.
 
+    A constructor may have initialized them instead, so a state without moments is reset in place.
     Some optimizers keep counters and sums in their groups. Unlike hyperparameters, no constructor takes them.
     """
     for item in list_optimizers(optimizer):
-        item.state.clear()
-        names = {name for base in type(item).__mro__[:-1] for name in inspect.signature(base).parameters}
+        if not _reset_untrained_state(item):
+            get_state(item).clear()
         # A wrapper shares the groups of an optimizer with another constructor.
         if len(list_optimizers(item)) == 1:
+            names = {name for base in type(item).__mro__[:-1] for name in inspect.signature(base).parameters}
             for group in item.param_groups:
                 group.pop("step", None)
                 group |= {name: value for name, value in item.defaults.items() if name not in names}
     restore_training_weights(optimizer)
 
 
+class VisitedStates:
+    """The states that a caller has processed. Optimizer.load_state_dict creates a new one."""
+
+    def __init__(self) -> None:
+        self._states: dict[int, Any] = {}
+
+    def has_visited(self, optimizer: Any) -> bool:
+        return all(id(get_state(item)) in self._states for item in list_optimizers(optimizer))
+
+    def select_new(self, optimizers: Iterable[Any]) -> list[Any]:
+        """Return those of `optimizers` that have a new state, and record their states."""
+        selected = [optimizer for optimizer in optimizers if not self.has_visited(optimizer)]
+        states = [get_state(item) for optimizer in selected for item in list_optimizers(optimizer)]
+        self._states |= {id(state): state for state in states}
+        return selected
+
+
 @contextmanager
-def clear_state_at_first_step() -> Iterator[None]:
-    """Clear the state of each optimizer that the body runs on this thread, before its first step."""
-    cleared = WeakSet[Any]()
+def clear_state_at_first_step() -> Iterator[Callable[[Any], None]]:
+    """Clear the state of each optimizer that the body runs on this thread, before its first step.
+
+    That includes its wrappers. The body may call the result with an optimizer to clear it earlier.
+    """
+    cleared = VisitedStates()
 
     def clear_once(optimizer: Any) -> None:
-        if optimizer not in cleared:
-            cleared.add(optimizer)
-            clear_state(optimizer)
+        if not cleared.has_visited(optimizer):
+            for item in cleared.select_new(find_wrappers(optimizer)):
+                clear_state(item)
 
     with register_thread_hook(clear_once):
-        yield
+        yield clear_once
+
+
+def find_wrappers(optimizer: Any) -> list[Any]:
+    """Return the outermost optimizers that wrap `optimizer`, or else `optimizer`."""
+    return [item for item in find_outermost_optimizers() if optimizer in list_optimizers(item)] or [optimizer]
 
 
 def has_evaluation_weights(optimizer: Any) -> bool:
@@ -193,28 +310,45 @@ def restore_training_weights(optimizer: Any) -> None:
         optimizer.train()
 
 
-def _list_state_tensors(optimizer: Any, parameters: Sequence[Any]) -> Iterator[tuple[str, Any, Any]]:
-    """Yield the key, parameter and value of each entry of optimizer.state that has its parameter's shape."""
-    for parameter in parameters:
-        for key, value in optimizer.state.get(parameter, {}).items():
-            is_plain = type(value) in _PLAIN_TENSOR_TYPES
-            if is_plain and value.is_floating_point() and value.shape == parameter.shape:
-                yield str(key), parameter, value
+def _flatten_entries(path: str, value: Any) -> Iterator[tuple[str, Any]]:
+    """Yield the path and value of each leaf of nested dictionaries, lists and tuples."""
+    if isinstance(value, dict | list | tuple):
+        for key, item in list(value.items() if isinstance(value, dict) else enumerate(value)):
+            yield from _flatten_entries(f"{path}.{key}", item)
+    else:
+        yield path, value
+
+
+def list_state_tensors(optimizer: Any, parameters: Sequence[Any]) -> Iterator[tuple[str, Any, Any]]:
+    """Yield the key, parameter and value of each entry of a state that has its parameter's shape.
+
+    That includes wrapped optimizers. A key begins with the class of the innermost optimizer with that state.
+    """
+    owners = {id(get_state(item)): item for item in list_optimizers(optimizer)}
+    for owner in owners.values():
+        state = get_state(owner)
+        for parameter in parameters:
+            for key, value in _flatten_entries(type(owner).__name__, state.get(parameter)):
+                is_plain = type(value) in _PLAIN_TENSOR_TYPES and value.layout == torch.strided
+                if is_plain and value.is_floating_point() and value.shape == parameter.shape:
+                    yield key, parameter, value
+
+
+def _is_copy(values: Sequence[Any], parameters: Sequence[Any]) -> bool:
+    weights = sample_elements(parameters)
+    # A few elements can be near the weights by chance.
+    is_significant = len(weights) >= _MIN_COPY_ELEMENT_COUNT
+    return is_significant and bool(
+        (sample_elements(values) - weights).norm() < _MAX_COPY_DISTANCE * weights.norm()
+    )
 
 
 def find_weight_copy_keys(optimizer: Any, parameters: Sequence[Any]) -> set[str]:
-    """Return the keys of optimizer.state that hold weights, such as slow, averaged or master weights."""
+    """Return the keys of `list_state_tensors` that hold weights, such as slow, averaged or master weights."""
     pairs_by_key = defaultdict(list)
-    for key, parameter, value in _list_state_tensors(optimizer, parameters):
-        pairs_by_key[key].append((parameter, value))
-    keys = set()
-    for key, pairs in pairs_by_key.items():
-        weights, values = map(sample_elements, zip(*pairs, strict=True))
-        # A few elements can be near the weights by chance.
-        is_significant = len(weights) >= _SAMPLED_ELEMENTS_PER_TENSOR // 2
-        if is_significant and (values - weights).norm() < _MAX_COPY_DISTANCE * weights.norm():
-            keys.add(key)
-    return keys
+    for key, parameter, value in list_state_tensors(optimizer, parameters):
+        pairs_by_key[key].append((value, parameter))
+    return {key for key, pairs in pairs_by_key.items() if _is_copy(*zip(*pairs, strict=True))}
 
 
 @contextmanager
@@ -227,17 +361,16 @@ def move_weight_copies(
     """
     copies = [
         (parameter, value, value.detach() - parameter.detach().to(value.device) if keep_offsets else 0)
-        for key, parameter, value in _list_state_tensors(optimizer, parameters)
-        if key in keys
+        for key, parameter, value in list_state_tensors(optimizer, parameters)
+        # The keys in a checkpoint of release 0.2 have no class.
+        if key in keys or key.partition(".")[2] in keys
     ]
     yield
     for parameter, value, offset in copies:
         value.detach().copy_(parameter.detach().to(value.device) + offset)
 
 
-def reset_weight_copies(optimizer: Any, parameters: Sequence[Any]) -> None:
-    """Set each copy of the weights in optimizer.state to `parameters`, which the caller has replaced."""
-    keys = find_weight_copy_keys(optimizer, parameters)
-    for key, parameter, value in _list_state_tensors(optimizer, parameters):
-        if key in keys:
-            value.detach().copy_(parameter.detach())
+def reset_weight_copies(optimizer: Any, parameters: Sequence[Any], keys: Collection[str]) -> None:
+    """Set the entries `keys` of optimizer.state to `parameters`, which the caller has replaced."""
+    with move_weight_copies(optimizer, parameters, keys, keep_offsets=False):
+        pass
