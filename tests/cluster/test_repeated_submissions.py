@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from unittest import mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -342,3 +343,28 @@ def test_near_copy_of_an_erased_input_is_refused_and_new_training_is_saved(creat
     assert "cannot compare" in str(get_refusal(cluster, near_copy, parent=parent))
     hidden.rename(path)
     assert len(cluster.run_round().manifest.inputs) == 4
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_radius_of_a_near_copy_omits_the_momentum(create_cluster, is_erased):
+    """The training is 1% of the momentum term, as at the end of a decaying schedule."""
+    cluster = create_cluster(allow_erasure=True, plan={"momentum": 0.8})
+    previous, parent = cluster.get_client().get_model(), cluster.run_round()
+
+    def create_trained_update(seed, momentum=0.8, noise=0.0):
+        generator, update = np.random.default_rng(seed), {}
+        for name, values in parent.tensors.items():
+            step = values - previous.tensors[name]
+            training, error = 0.01 * step.std() * generator.standard_normal((2, *values.shape), np.float32)
+            update[name] = values + momentum * step + training + noise * error
+        return update
+
+    client = cluster.get_client(MEMBER)
+    client.submit_update(create_trained_update(1), parent=parent, timeout=TIMEOUT)
+    cluster.run_round(cluster.members[1:])
+    execute_proposal(cluster, *(["--erase", 2, MEMBER] if is_erased else []), "--rollback", 1)
+    for options in ({"noise": 0.001}, {"noise": 0.08}, {"momentum": 0.75}):
+        assert "nearly equals" in str(
+            get_refusal(cluster, create_trained_update(1, **options), parent=parent)
+        )
+    assert client.submit_update(create_trained_update(2), parent=parent, timeout=TIMEOUT).round_number == 4

@@ -18,12 +18,13 @@ from fedvault.client.ledger_reads import get_round_state, iterate_child_rounds
 from fedvault.client.session import Session
 from fedvault.client.task_selection import has_other_tasks
 from fedvault.client.updates import NewUpdate, convert_fingerprints
-from fedvault.errors import IntegrityError, RefusedError, UnavailableError
+from fedvault.errors import FedvaultError, IntegrityError, RefusedError, UnavailableError
 from fedvault.formats.config import Endpoint
+from fedvault.formats.plans import parse_plan
 from fedvault.formats.requests import FingerprintQuery, ModelRoundsQuery, RunQuery
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, split_round_id
 from fedvault.formats.spec import Dtype
-from fedvault.formats.state import FingerprintEntry, ModelReference
+from fedvault.formats.state import FingerprintEntry, ModelReference, RoundState
 from fedvault.home.signing_log import lock_reservations, read_reservation
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.authorization import RETRAINING_ADVICE, check_replay
@@ -39,6 +40,11 @@ if TYPE_CHECKING:
 # The radius of a near copy, as a fraction of an earlier update's distance from its parent. The same training
 # on other hardware stays far below it.
 NEAR_COPY_FRACTION = 0.1
+MOMENTUM_READ_TIMEOUT_SECONDS = 60.0
+
+
+class ComparisonError(RefusedError):
+    """An update that cannot be compared with an earlier one. So is every update from the same parent."""
 
 
 class Sketch(NamedTuple):
@@ -135,7 +141,7 @@ def _matches_spec(session: Session, payload: memoryview) -> bool:
 
 async def _iterate_disclosed_rounds(
     session: Session, head: Head, parent_round: int
-) -> AsyncIterator[tuple[int, bytes]]:
+) -> AsyncIterator[tuple[RoundState, bytes]]:
     """Yield the round and the fingerprint of the member's updates from that parent that reach a model.
 
     An update of the current round counts, because that round can still get its model.
@@ -146,12 +152,12 @@ async def _iterate_disclosed_rounds(
             continue
         if state.end_index is None:
             if entry in state.get_input_set():
-                yield state.number, entry.fingerprint
+                yield state, entry.fingerprint
         else:
             query = FingerprintQuery(entry.member, entry.fingerprint)
             use: FingerprintEntry = await ledger.run_query(query, FingerprintEntry, head)
             if use.is_disclosed or await _has_model(ledger, head, state.number):
-                yield state.number, entry.fingerprint
+                yield state, entry.fingerprint
 
 
 def _read_sketch(session: Session, fingerprint: bytes) -> Sketch | None:
@@ -179,7 +185,7 @@ async def _fetch_earlier_update(
                 return sketch
             round_id = session.ledger.get_round_id(round_number)
             message = f"cannot compare the update with that of round {round_id}, which had the same parent"
-            raise RefusedError(f"{message}: {error}", error.code) from error
+            raise ComparisonError(f"{message}: {error}", error.code) from error
         except (IntegrityError, UnavailableError) as error:
             if sketch := _read_sketch(session, fingerprint):
                 return sketch
@@ -220,15 +226,61 @@ async def _measure_distances(
     return _compute_distance(earlier_elements, elements), _compute_distance(parent, earlier_elements)
 
 
-def _refuse_near_copy(distances: tuple[float, float] | None, round_id: RoundId, *, is_current: bool) -> None:
-    """`distances` are those of the update of `round_id` from the new update and from its parent."""
-    if distances and distances[0] <= NEAR_COPY_FRACTION * distances[1] < math.inf:
-        verb = "can become" if is_current else "became"
-        raise RefusedError(
-            f"the update nearly equals that of round {round_id}, which {verb} an input of a model; "
-            f"{RETRAINING_ADVICE}",
-            "replay",
+async def _read_momentum(session: Session, head: Head, state: RoundState) -> tuple[float, bytes] | None:
+    """Return the momentum of that round and the sketch of its parent's parent, if it has both."""
+    from fedvault.client.sketches import compute_sketch
+
+    ledger = session.ledger
+    config = (await ledger.get_config(state.config_digest)).for_task(ledger.task)
+    assert state.parent is not None
+    if not (momentum := parse_plan(config.task.plan).momentum):
+        return None
+    if (previous := (await get_round_state(ledger, head, state.parent.round_number)).parent) is None:
+        return None
+    try:
+        model = await asyncio.wait_for(
+            read_model(session, previous.round_number), MOMENTUM_READ_TIMEOUT_SECONDS
         )
+    except (FedvaultError, TimeoutError):
+        # The model may be lost. Without it, the larger radius applies.
+        return None
+    return momentum, compute_sketch(session.model_layout.get_elements(model.payload))
+
+
+async def _refuse_near_copy(
+    session: Session,
+    head: Head,
+    state: RoundState,
+    earlier: memoryview | Sketch | None,
+    elements: "Elements",
+    read_parent: Callable[[], Awaitable[CertifiedModel]],
+) -> None:
+    """Raise RefusedError if `elements` nearly equal `earlier`, the member's update of the round `state`.
+
+    The momentum term is public, and the same in every update, so only the training beyond it counts.
+    """
+    from fedvault.client.momentum import estimate_relative_difference
+    from fedvault.client.sketches import compute_sketch
+
+    distances = await _measure_distances(session, earlier, elements, read_parent)
+    if earlier is None or not (distances and distances[0] <= NEAR_COPY_FRACTION * distances[1] < math.inf):
+        return
+    if found := await _read_momentum(session, head, state):
+        momentum, previous = found
+        parent = compute_sketch(session.model_layout.get_elements((await read_parent()).payload))
+        if not isinstance(earlier, Sketch):
+            earlier = Sketch(compute_sketch(_get_update_elements(session, earlier)))
+        difference = estimate_relative_difference(
+            earlier.content, compute_sketch(elements), parent, previous, momentum
+        )
+        if difference > NEAR_COPY_FRACTION:
+            return
+    verb = "can become" if state.number == head.state.round.number else "became"
+    raise RefusedError(
+        f"the update nearly equals that of round {state.round_id}, which {verb} an input of a model; "
+        f"{RETRAINING_ADVICE}",
+        "replay",
+    )
 
 
 async def _fetch_reserved_update(session: Session, head: Head) -> memoryview | Sketch | None:
@@ -260,8 +312,7 @@ async def _check_reserved_update(
 ) -> None:
     """Compare `elements` with the home's update for the session's task that has no certificate yet."""
     reserved = await _fetch_reserved_update(session, head)
-    distances = await _measure_distances(session, reserved, elements, read_parent)
-    _refuse_near_copy(distances, head.state.round.round_id, is_current=True)
+    await _refuse_near_copy(session, head, head.state.round, reserved, elements, read_parent)
 
 
 async def _check_distances(
@@ -272,11 +323,9 @@ async def _check_distances(
     read_parent: Callable[[], Awaitable[CertifiedModel]],
 ) -> None:
     """Compare `elements` with the member's disclosed updates from that model of the session's task."""
-    async for number, fingerprint in _iterate_disclosed_rounds(session, head, parent_round):
-        earlier = await _fetch_earlier_update(session, number, fingerprint)
-        distances = await _measure_distances(session, earlier, elements, read_parent)
-        round_id = session.ledger.get_round_id(number)
-        _refuse_near_copy(distances, round_id, is_current=number == head.state.round.number)
+    async for state, fingerprint in _iterate_disclosed_rounds(session, head, parent_round):
+        earlier = await _fetch_earlier_update(session, state.number, fingerprint)
+        await _refuse_near_copy(session, head, state, earlier, elements, read_parent)
 
 
 async def _list_other_task_rounds(session: Session, head: Head, parent: ModelReference) -> list[RoundId]:
