@@ -295,3 +295,42 @@ def test_running_member_reports_metrics_after_it_has_joined_a_second_task(create
         create_task(cluster, "second")
         participant.report_metrics(0, {"loss": 1.0}, 8)
     assert [item.metrics for item in cluster.get_client().list_metrics()] == [{"loss": 1.0}]
+
+
+@pytest.mark.parametrize("file_name", ["adapter_model.safetensors", "adapter_config.json"])
+def test_damaged_pending_update_is_discarded(cluster, participant, file_name):
+    earlier = Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)
+    with closing(earlier), mock.patch.object(Client, "submit_update", side_effect=CrashError):
+        parent = earlier.join()
+        with pytest.raises(CrashError):
+            earlier.complete_round(parent.next_round, cluster.create_update(MEMBER, 98, parent))
+    (path,) = (cluster.get_home(MEMBER) / PENDING_DIRECTORY_NAME).glob(f"*/{file_name}")
+    content = bytearray(path.read_bytes())
+    content[-3] ^= 1
+    path.write_bytes(content)
+    submit_other_updates(cluster, parent)
+    assert participant.join().next_round == parent.next_round
+    update = cluster.create_update(MEMBER, parent.next_round, parent)
+    assert len(participant.complete_round(parent.next_round, update).manifest.inputs) == 4
+
+
+def test_member_that_cannot_compare_its_update_misses_only_that_parent(create_cluster, caplog):
+    """A round closes at its deadline only with three updates, so each has the three that the test submits."""
+    cluster = create_cluster(allow_erasure=True, rounds={"deadline_seconds": 1, "grace_seconds": 1})
+    cluster.run_round(cluster.members[:3])
+    cluster.delete_from_home(MEMBER, "training")
+    execute_proposal(cluster, "--erase", 1, MEMBER, "--rollback", 0)
+    with (
+        closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant,
+        ThreadPoolExecutor() as executor,
+    ):
+        parent = participant.join()
+        future = executor.submit(participant.complete_round, 3, cluster.create_update(MEMBER, 3, parent))
+        wait_until(lambda: "cannot compare" in caplog.text or future.done())
+        cluster.run_round(cluster.members[1:])
+        assert future.result().round_number == 3
+        update = cluster.create_update(MEMBER, 4, future.result())
+        future = executor.submit(participant.complete_round, 4, update)
+        wait_until(lambda: cluster.get_client().get_round(4).updates or future.done())
+        assert MEMBER in [item.member for item in cluster.run_round(cluster.members[1:3]).manifest.inputs]
+        assert future.result().round_number == 4

@@ -12,14 +12,18 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, TypeVar
 
+from blake3 import blake3
 from msgspec.structs import replace
 
+from fedvault.adapters.directory import WEIGHTS_FILE
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
-from fedvault.adapters.writer import CARD_FILE, save_adapter
+from fedvault.adapters.writer import CARD_FILE, has_saved_config, save_adapter
 from fedvault.client.api import Client
+from fedvault.client.disclosure import ComparisonError
 from fedvault.client.results import Model
-from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats.encoding import Buffer
 from fedvault.formats.plans import Plan, parse_plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.spec import AdapterSpec
@@ -50,8 +54,22 @@ _REPORT_TIMEOUT_SECONDS = 120.0
 MOMENTUM_TIMEOUT_SECONDS = 60.0
 # Each earlier run of the same script causes one refusal. Training that no longer changes causes all of them.
 _MAX_REPLAY_COUNT = 8
+_CHECKSUM_LABEL = "BLAKE3 of the weights: "
 
 _logger = logging.getLogger(__name__)
+
+
+def _format_checksum(payload: Buffer) -> str:
+    return f"{_CHECKSUM_LABEL}{blake3(payload).hexdigest()}"
+
+
+def _is_damaged(path: Path, spec: AdapterSpec) -> bool:
+    """Return whether a pending update differs from what was saved. One of release 0.2 has no checksum."""
+    card_path, weights_path = path / CARD_FILE, path / WEIGHTS_FILE
+    if not card_path.is_file() or _CHECKSUM_LABEL.encode() not in (card := card_path.read_bytes()):
+        return False
+    has_files = weights_path.is_file() and has_saved_config(path, spec)
+    return not has_files or _format_checksum(weights_path.read_bytes()).encode() not in card
 
 
 class Participant:
@@ -116,6 +134,7 @@ class Participant:
         while True:
             model = self._retry(partial(self._client.wait_for_parent, min_round))
             self._remove_update_of_other_parent(model)
+            self._remove_damaged_update(model)
             if model.is_final or not self._get_pending_path(model.next_round).is_dir():
                 break
             _logger.info("round %d: submitting the update of an earlier process", model.next_round)
@@ -172,13 +191,17 @@ class Participant:
                 _logger.warning("cannot report the metrics of model %d: %s", round_number, error)
 
     @check_arguments
-    def complete_round(self, round_number: RoundNumber, tensors: Mapping[str, Any]) -> Model:
+    def complete_round(
+        self, round_number: RoundNumber, tensors: Mapping[str, Any], *, is_early: bool = False
+    ) -> Model:
         """Submit `tensors`, wait for the round to end and return the model to train from next.
 
         A late update is discarded: it derives from an outdated model, so no later round may use it.
         Raises InvalidInputError, and signs nothing, unless the last returned model is the parent of
         `round_number`, and `tensors` differs from it and from `start_tensors`. Raises RepeatedUpdateError
-        instead of waiting for a round that still lacks the member's update.
+        instead of waiting for a round that still lacks the member's update, and in the end RefusedError.
+        An update that `is_early`, because the round closes, can be a few steps from the previous one, so
+        its refusal does not count.
         """
         if self._parent is None or self._parent.next_round != round_number:
             raise InvalidInputError(
@@ -194,8 +217,9 @@ class Participant:
         pending_path = self._get_pending_path(round_number)
         if not pending_path.is_dir():
             create_directory(self._pending_directory, 0o700)
-            save_adapter(pending_path, payload, self.spec, f"Trained from model {self._parent.fingerprint}.")
-        self._submit_pending_update(self._parent)
+            card = f"Trained from model {self._parent.fingerprint}. {_format_checksum(payload)}"
+            save_adapter(pending_path, payload, self.spec, card)
+        self._submit_pending_update(self._parent, is_early=is_early)
         self.deadline.submission_seconds = time.monotonic() - start_time
         return self.join(round_number + 1)
 
@@ -267,6 +291,12 @@ class Participant:
                 _logger.warning("round %d: discarding an update from another parent", parent.next_round)
                 shutil.rmtree(path)
 
+    def _remove_damaged_update(self, parent: Model) -> None:
+        path = self._get_pending_path(parent.next_round)
+        if _is_damaged(path, parent.spec):
+            _logger.warning("round %d: discarding the damaged update in %s", parent.next_round, path)
+            shutil.rmtree(path)
+
     def _list_pending_paths(self) -> dict[Path, int]:
         """Return their rounds. Include the temporary directories, `.round-N.*.tmp`, of killed processes."""
         paths = self._pending_directory.glob("*round-*")
@@ -278,21 +308,27 @@ class Participant:
             if number < next_round:
                 shutil.rmtree(path, ignore_errors=True)
 
-    def _submit_pending_update(self, parent: Model) -> None:
+    def _submit_pending_update(self, parent: Model, *, is_early: bool = False) -> None:
         round_number, path = parent.next_round, self._get_pending_path(parent.next_round)
-        submit = partial(self._client.submit_update, path, parent=parent, max_round=round_number)
+
+        def submit(timeout: float) -> None:
+            if _is_damaged(path, parent.spec):
+                raise IntegrityError(f"the update in {path} differs from its checksum; restart the script")
+            self._client.submit_update(path, parent=parent, max_round=round_number, timeout=timeout)
+
         try:
-            self._retry(lambda timeout: submit(timeout=timeout))
+            self._retry(submit)
             _logger.info("round %d: the update is saved", round_number)
         except RefusedError as error:
             if error.code == "replay":
                 # No retry can save this copy, and it would keep a restarted process from training another.
                 shutil.rmtree(path)
-                self._replay_counts[round_number] += 1
+                self._replay_counts[round_number] += 0 if is_early else 1
                 if self._replay_counts[round_number] <= _MAX_REPLAY_COUNT:
                     _logger.warning("round %d needs further training: %s", round_number, error)
                     raise RepeatedUpdateError(str(error), error.code) from error
-            if error.code not in ("round_closed", "conflict", "task_finished"):
+            is_round_missed = error.code in ("round_closed", "conflict", "task_finished", "erased")
+            if not (is_round_missed or isinstance(error, ComparisonError)):
                 raise
             _logger.warning("round %d continues without this update: %s", round_number, error)
 
