@@ -1,5 +1,6 @@
 """Both integrations follow a task's plan. Each test has its own task, on one cluster."""
 
+import dataclasses
 import time
 
 import pytest
@@ -12,14 +13,22 @@ from flwr.app import ArrayRecord, Message, MetricRecord, RecordDict
 from flwr.client import NumPyClient
 from flwr.client.mod import fixedclipping_mod
 from flwr.clientapp import ClientApp
+from transformers import Trainer, TrainingArguments
 
 from fedvault import Client, InvalidInputError
 from fedvault.adapters.peft_models import load_adapter_tensors
 from fedvault.integrations.flower import run_flower_client
+from fedvault.integrations.transformers import FedvaultCallback
 from tests.cluster.harness import TIMEOUT
 from tests.integrations import training
 from tests.integrations.tasks import MEMBER
-from tests.integrations.trainers import StepActions, assert_equal_tensors, copy_adapter, create_trainer
+from tests.integrations.trainers import (
+    StepActions,
+    StepRecorder,
+    assert_equal_tensors,
+    copy_adapter,
+    create_trainer,
+)
 
 
 @pytest.fixture(scope="module")
@@ -252,3 +261,48 @@ def test_slow_flower_client_gets_the_steps_that_fit_the_deadline(create_task):
     assert first_config["steps"] == 10
     assert 1 <= second_config["steps"] <= max(1, second_config["max-seconds"] / 0.2) <= 5
     assert task.client.list_metrics() == []
+
+
+def create_script_arguments(directory):
+    options = {"learning_rate": 1e-4, "max_steps": 4, "lr_scheduler_type": "constant", "save_strategy": "no"}
+    return TrainingArguments(directory, use_cpu=True, disable_tqdm=True, **options)
+
+
+def create_trainer_with_arguments(task, arguments, is_added_later=False):
+    options = {"steps_per_round": 2, "reported_metrics": ["loss"], "timeout": TIMEOUT}
+    callback, dataset = FedvaultCallback(task.home, task=task.name, **options), training.create_tiny_dataset()
+    recorder = StepRecorder(task.spec)
+    trainer = Trainer(
+        training.load_tiny_model(),
+        arguments,
+        train_dataset=dataset,
+        eval_dataset=dataset,
+        callbacks=[recorder] if is_added_later else [recorder, callback],
+    )
+    if is_added_later:
+        trainer.add_callback(callback)
+    return trainer, recorder
+
+
+@pytest.mark.parametrize("is_added_later", [False, True])
+def test_plan_does_not_reach_another_trainer_with_the_same_arguments(create_task, tmp_path, is_added_later):
+    tasks = create_task({"learning_rate": 0.01, "max_grad_norm": 0.5}, last_round=1), create_task()
+    arguments = create_script_arguments(tmp_path)
+    expected = dataclasses.asdict(arguments)
+    trainers = [create_trainer_with_arguments(task, arguments, is_added_later) for task in tasks]
+    for task, (trainer, recorder), rates in zip(tasks, trainers, ([0.01] * 2, [1e-4] * 4), strict=True):
+        with task.run_responding_peers():
+            trainer.train()
+        assert [group["lr"] for group in recorder.groups] == pytest.approx(rates)
+        assert dataclasses.asdict(arguments) == expected
+    with pytest.raises(InvalidInputError, match="those of an earlier Trainer"):
+        create_trainer_with_arguments(tasks[1], trainers[0][0].args)
+
+
+def test_change_of_the_arguments_after_the_construction_applies(create_task, tmp_path):
+    task, arguments = create_task(), create_script_arguments(tmp_path)
+    trainer, recorder = create_trainer_with_arguments(task, arguments)
+    arguments.learning_rate, arguments.max_steps = 2e-4, 2
+    with task.run_responding_peers():
+        trainer.train()
+    assert [group["lr"] for group in recorder.groups] == pytest.approx([2e-4] * 2)

@@ -1,6 +1,7 @@
 """Retracted training reaches no later update, and a repeated update stalls no round."""
 
 from contextlib import closing
+from unittest import mock
 
 import pytest
 
@@ -15,6 +16,7 @@ from flwr.clientapp import ClientApp
 from fedvault import Client, InvalidInputError, RefusedError
 from fedvault.adapters.peft_models import load_adapter_tensors
 from fedvault.integrations import optimizers
+from fedvault.integrations.deadlines import Deadline
 from fedvault.integrations.flower import run_flower_client
 from fedvault.integrations.participant import Participant
 from fedvault.integrations.transformers import FedvaultCallback
@@ -204,6 +206,23 @@ def test_training_that_only_repeats_an_update_is_refused_in_the_end(create_task,
                 participant.complete_round(1, update)
             error_types.append(refusal.type)
     assert error_types == [RepeatedUpdateError] * 8 + [RefusedError]
+
+
+def test_early_updates_that_repeat_another_do_not_end_the_script(create_task, tmp_path, caplog):
+    """From its step 200 on, each step of the second run is the last before the deadline."""
+    hyperparameters = {"learning_rate": 1e-5, "lr_scheduler_type": "constant"}
+    first = create_task(hyperparameters, last_round=1, steps=200)
+    with first.run_responding_peers():
+        create_poisoned_trainer(first, tmp_path, 0).train()
+    second = create_task(hyperparameters, last_round=1, steps=1000, model_of=first)
+    trainer = create_poisoned_trainer(second, tmp_path, 0)
+    with (
+        second.run_responding_peers(),
+        mock.patch.object(Deadline, "is_update_due", lambda _: trainer.state.global_step >= 200),
+    ):
+        trainer.train()
+    assert len(second.get_models(MEMBER)) == 2
+    assert caplog.text.count("round 1 needs further training") > 9
 
 
 @pytest.mark.parametrize("run_script", [run_callback, run_flower])

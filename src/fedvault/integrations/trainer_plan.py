@@ -1,8 +1,9 @@
 """Application of a task's plan to the arguments and the optimizer of a Trainer."""
 
-import gc
+import copy
 import logging
 import math
+from functools import wraps
 from typing import Any
 
 import msgspec
@@ -11,12 +12,16 @@ from transformers.trainer_utils import has_length
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.plans import NUMERIC_TYPES, OPTIMIZER_TYPES, Plan
+from fedvault.integrations.instances import find_instances
 from fedvault.integrations.trainer_schedule import Schedule
 
 # Other members decide the plan, so it sets no other argument: some name paths, or upload the model.
 _SCHEDULE_TYPES = {"lr_scheduler_type": SchedulerType, "warmup_steps": NUMERIC_TYPES["warmup_steps"]}
 # The Trainer fixes its loop's length before training, and a proposal may raise last_round afterwards.
 _UNBOUNDED_ROUND_COUNT = 10**9
+_REPLACED_NAMES = (*_SCHEDULE_TYPES, *OPTIMIZER_TYPES, "max_steps", "num_train_epochs")
+# The attribute of a Trainer's copy of the arguments that has the script's values of _REPLACED_NAMES.
+_SCRIPT_VALUES_ATTRIBUTE = "_fedvault_script_values"
 _CONSTRUCTOR_HINT = "pass the callback as Trainer(..., callbacks=[callback]) instead of with add_callback"
 
 _logger = logging.getLogger(__name__)
@@ -70,10 +75,34 @@ def select_values(plan: Plan, current: dict[str, Any], script_values: dict[str, 
 
 def find_trainer(state: Any) -> Any:
     """Return the Trainer of `state`, or None. No event names the Trainer."""
-    for item in gc.get_objects():
-        if issubclass(type(item), Trainer) and getattr(item, "state", None) is state:
-            return item
-    return None
+    return next((item for item in find_instances(Trainer) if getattr(item, "state", None) is state), None)
+
+
+def copy_arguments(args: Any, state: Any) -> Any:
+    """Give the Trainer of `state` a copy of `args` for the plan's values, and return it.
+
+    The script may pass `args` to other Trainers. Its later changes of `args` apply at the next Trainer.train.
+    """
+    for name, value in getattr(args, _SCRIPT_VALUES_ATTRIBUTE, {}).items():
+        if getattr(args, name) != value:
+            raise InvalidInputError(
+                f"the TrainingArguments are those of an earlier Trainer, and their {name} may be from its "
+                f"plan: it is {getattr(args, name)!r}, and was {value!r}. Pass the script's own object"
+            )
+    if (trainer := find_trainer(state)) is None:
+        return args
+    copied, values, train = copy.copy(args), dict(vars(args)), trainer.train
+    setattr(copied, _SCRIPT_VALUES_ATTRIBUTE, {name: getattr(args, name) for name in _REPLACED_NAMES})
+
+    @wraps(train)
+    def train_with_changes(*arguments: Any, **options: Any) -> Any:
+        for name, value in vars(args).items():
+            if name not in values or values[name] is not value:
+                vars(copied)[name] = values[name] = value
+        return train(*arguments, **options)
+
+    trainer.args, trainer.train = copied, train_with_changes
+    return copied
 
 
 def _stop_epoch_at_end_of_stream(trainer: Any) -> None:

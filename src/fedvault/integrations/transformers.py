@@ -129,7 +129,10 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         # None if the callback was added after the Trainer's construction.
         self._has_own_scheduler: bool | None = None
         self._script_values: dict[str, Any] = {}
+        # The Trainer's copy of the script's TrainingArguments.
         self._args: Any = None
+        # The arguments whose eval_on_start the callback has set, until that evaluation.
+        self._evaluating_args: Any = None
         self._optimizer: Any = None
         self._scheduler: Any = None
         self._interval_state: _IntervalState = "empty"
@@ -147,6 +150,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         """The Trainer sends this event only to the callbacks that its constructor receives."""
         with closing(self._consortium):
             self.plan = self._consortium.run_request(Participant.read_plan)
+        args = self._args = trainer_plan.copy_arguments(args, state)
         for name, value in self._select_values(args, kwargs["optimizer"], kwargs["lr_scheduler"]).items():
             setattr(args, name, value)
         if trainer_plan.configure_length(args, state, self.plan.last_round, self._steps_per_round):
@@ -163,6 +167,11 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
                 "FedvaultCallback does not support TrainingArguments.deepspeed or fsdp. Use DDP, or shard "
                 "the base model with from_pretrained(..., distributed_config=DistributedConfig(fsdp_size=N))"
             )
+
+        # The Trainer has read its arguments for this call before a callback of add_callback can copy them.
+        loop_args = args
+        if args is not self._args:
+            args = self._args = trainer_plan.copy_arguments(args, state)
 
         def join(participant: Participant) -> _Parent:
             check_base_model(
@@ -181,7 +190,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._round = LocalRound(
                 unwrap_model(model), optimizer, progress, allow_unchecked_model=self._allow_unchecked_model
             )
-            self._args, self._optimizer, self._scheduler = args, optimizer, kwargs["lr_scheduler"]
+            self._optimizer, self._scheduler = optimizer, kwargs["lr_scheduler"]
             self._schedule = Schedule(
                 args, optimizer, self._scheduler, kwargs["train_dataloader"], state.max_steps
             )
@@ -206,13 +215,15 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             if state.global_step == 0 and (round_count := self._count_planned_rounds()):
                 trainer_plan.check_length(state, round_count, self._steps_per_round)
             self._begin_run(state, control)
-            if self._evaluation is not None:
-                args.eval_on_start = True
+            if self._evaluation is not None and not loop_args.eval_on_start:
+                loop_args.eval_on_start, self._evaluating_args = True, loop_args
 
     def on_evaluate(
         self, args: Any, state: Any, control: Any, *, metrics: Any, eval_dataloader: Any, **kwargs: Any
     ) -> None:
         """The Trainer sends this event for each evaluation data set."""
+        if self._evaluating_args is not None:
+            self._evaluating_args.eval_on_start, self._evaluating_args = False, None
         if self._evaluation is None:
             return
         results = {name.removeprefix("eval_"): value for name, value in metrics.items()}
@@ -381,11 +392,11 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         round_number, step_count = self._parent.round_number, self._round.progress.step_count
         _logger.warning("round %d: submitting after %d steps, because it closes", round_number, step_count)
         self._interval_state = "whole"
-        self._end_interval(state, control)
+        self._end_interval(state, control, is_early=True)
         if self._parent.round_number != round_number and self._steps_per_round is None:
             control.should_epoch_stop = True
 
-    def _end_interval(self, state: Any, control: Any) -> None:
+    def _end_interval(self, state: Any, control: Any, *, is_early: bool = False) -> None:
         """Submit the adapter and load the next parent, unless the round needs another interval."""
         interval_state, self._interval_state = self._interval_state, "empty"
         if interval_state == "partial":
@@ -401,7 +412,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         def complete_round(participant: Participant) -> _Parent | None:
             if self._round.has_used_gradient():
                 try:
-                    model = participant.complete_round(self._parent.round_number, tensors)
+                    model = participant.complete_round(self._parent.round_number, tensors, is_early=is_early)
                     return _Parent.from_model(model, participant)
                 except RepeatedUpdateError:
                     if control.should_training_stop:
