@@ -1,6 +1,5 @@
 """Finds the live PeftModel that a mapping of tensors was taken from, because a mapping has no config."""
 
-import gc
 from collections.abc import Mapping
 from typing import Any
 
@@ -12,15 +11,12 @@ from fedvault.adapters.payload import Array
 from fedvault.adapters.peft_models import check_lora_config
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
+from fedvault.runtime.instances import find_instances
 
 
 def _list_peft_models() -> list[Any]:
-    """An instance refers to its class. gc.get_objects would also hold other threads' partial tuples."""
-    classes = [PeftModel]
-    for item in classes:
-        classes += item.__subclasses__()
     # A model that is still being constructed has no base_model yet.
-    models = (item for item in gc.get_referrers(*classes) if type(item) in classes)
+    models = find_instances(PeftModel)
     return [model for model in models if "base_model" in vars(model).get("_modules", ())]
 
 

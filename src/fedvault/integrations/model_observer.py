@@ -24,10 +24,10 @@ from fedvault.adapters.peft_models import (
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.client_optimizers import ClientOptimizers, StateKeys
-from fedvault.integrations.instances import find_instances
 from fedvault.integrations.step_hooks import HookMonitor
 from fedvault.integrations.thread_hooks import register_thread_hook
 from fedvault.integrations.updates import Tensors
+from fedvault.runtime.instances import find_instances
 
 
 def _check_loaded_tensors(tensors: dict[str, Any], start: Tensors) -> None:

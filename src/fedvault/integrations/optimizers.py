@@ -15,8 +15,8 @@ from typing import Any
 import torch
 
 from fedvault.errors import InvalidInputError
-from fedvault.integrations.instances import find_instances
 from fedvault.integrations.thread_hooks import register_thread_hook
+from fedvault.runtime.instances import find_instances
 
 _SAMPLED_ELEMENTS_PER_TENSOR = 256
 # The distance is relative to the weights' norm. Moments and other gradient statistics have a distance of

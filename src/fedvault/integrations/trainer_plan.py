@@ -12,8 +12,8 @@ from transformers.trainer_utils import has_length
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.plans import NUMERIC_TYPES, OPTIMIZER_TYPES, Plan
-from fedvault.integrations.instances import find_instances
 from fedvault.integrations.trainer_schedule import Schedule
+from fedvault.runtime.instances import find_instances
 
 # Other members decide the plan, so it sets no other argument: some name paths, or upload the model.
 _SCHEDULE_TYPES = {"lr_scheduler_type": SchedulerType, "warmup_steps": NUMERIC_TYPES["warmup_steps"]}
