@@ -636,3 +636,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1281](1281-oversized-layout-of-a-task.md) | A task's oversized layout was allocated before its refusal | Holds |
 | [1304](1304-a-reservation-during-a-key-rotation.md) | A submission was refused during its member's key rotation | Holds |
 | [1282](1282-earlier-reproductions-repeated.md) | The earlier reproductions, repeated | Holds |
+| [1320](1320-copies-of-the-weights-in-wrappers.md) | Copies of the weights in optimizer wrappers | Holds |
+| [1321](1321-state-that-a-constructor-creates.md) | State that a constructor creates | Holds |
+| [1322](1322-a-plan-in-the-scripts-arguments.md) | A plan stayed in the script's arguments | Holds |
+| [1323](1323-the-radius-of-a-near-copy-with-momentum.md) | The radius of a near copy with momentum | Holds |
+| [1324](1324-refusals-that-ended-a-script.md) | Two refusals that ended a script | Holds |
+| [1325](1325-a-checksum-for-pending-updates.md) | A checksum for pending updates | Holds |
