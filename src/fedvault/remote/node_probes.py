@@ -71,15 +71,23 @@ async def probe_node(
     await send_challenge(pool, consortium_id, node, request)
 
 
-async def find_unready_nodes(pool: ConnectionPool, consortium_id: bytes, config: Config) -> list[int]:
-    """Return the active nodes that fail a probe."""
+def _accepts_shards(status: Status) -> bool:
+    refuses = status.disk_fault or status.gauges.get("is_full") or status.gauges.get("has_stale_receipts")
+    return status.state == "ready" and not refuses
+
+
+async def find_unready_nodes(pool: ConnectionPool, config: Config) -> list[int]:
+    """Return the active nodes that do not answer, or whose status shows that they take no update's shard."""
     node_ids = []
 
     async def probe_active_node(node: StorageNode) -> None:
-        try:
-            await probe_node(pool, consortium_id, node)
-        except FedvaultError:
-            node_ids.append(node.node_id)
+        with suppress(FedvaultError):
+            request = GetStatus(checks_disk=True)
+            if _accepts_shards(
+                await pool.call(node.endpoint, request, Status, timeout=PROBE_TIMEOUT_SECONDS)
+            ):
+                return
+        node_ids.append(node.node_id)
 
     await gather_all(probe_active_node(node) for node in config.nodes.values() if node.state == "active")
     return node_ids

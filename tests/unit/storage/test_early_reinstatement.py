@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import NodeStateChange
+from fedvault.formats.requests import Status
 from fedvault.formats.storage_requests import DateNodeChange
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.validator.storage_monitor import StorageMonitor
@@ -35,13 +36,15 @@ class LostNode:
         votes, _ = sign_timed_votes(self.consortium, self.ledger.head.config, tag, record.change, times_ms)
         return replace(record, votes=votes, is_early=True)
 
-    def request_vote(self, monkeypatch, down_node_ids):
+    def request_vote(self, monkeypatch, faulty_node_ids, status_fields=None):
+        """The faulty nodes are down, unless they answer with `status_fields`."""
         nodes = self.ledger.head.config.nodes
 
         async def call_node(pool, endpoint, *arguments, **options):
-            if any(nodes[node_id].endpoint == endpoint for node_id in down_node_ids):
+            is_faulty = any(nodes[node_id].endpoint == endpoint for node_id in faulty_node_ids)
+            if is_faulty and status_fields is None:
                 raise UnavailableError("the node is down")
-            return mock.Mock(state="ready")
+            return Status("ready", 0, 0, 0.0, **(status_fields if is_faulty else {}))
 
         async def run_monitor():
             monitor = StorageMonitor(self.ledger, mock.AsyncMock(), get_key("member-01", "validator"), None)
@@ -75,11 +78,16 @@ def test_node_that_has_declared_itself_lost_keeps_its_wait(monkeypatch):
         lost.request_vote(monkeypatch, range(8))
 
 
-def test_validator_votes_only_if_its_probes_find_no_room_for_a_blob(monkeypatch):
+@pytest.mark.parametrize(
+    "status_fields",
+    [None, {"disk_fault": "read-only"}, {"gauges": {"is_full": 1}}, {"gauges": {"has_stale_receipts": 1}}],
+    ids=["down", "read-only", "full", "stale receipts"],
+)
+def test_validator_votes_only_if_its_probes_find_no_room_for_a_blob(monkeypatch, status_fields):
     lost = LostNode()
     with pytest.raises(RefusedError, match="its wait continues"):
-        lost.request_vote(monkeypatch, (1, 2))
-    vote = lost.request_vote(monkeypatch, (1, 2, 3))
+        lost.request_vote(monkeypatch, (1, 2), status_fields)
+    vote = lost.request_vote(monkeypatch, (1, 2, 3), status_fields)
     value = NodeStateChange(NODE_ID, "active", 0), vote.time_ms
     key = get_key("member-01", "validator").public_key
     assert vote.signature == lost.consortium.sign(key, Tag.EARLY_REINSTATEMENT, value)

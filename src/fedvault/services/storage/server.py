@@ -146,7 +146,7 @@ class StorageServer:
     async def _answer_call(self, call: Call) -> object:
         request: storage.StorageRequest = call.request
         if isinstance(request, GetStatus):
-            return self._get_status()
+            return self._get_status(request.checks_disk)
         if isinstance(request, StoreShard | storage.StoreRepairedShard):
             return await self._uploads.store(call.body)
         peer = await self._identify_peer(call.peer_key, request)
@@ -177,7 +177,12 @@ class StorageServer:
             case storage.RunScrub():
                 return await self._scrubber.answer(peer, request)
 
-    def _get_status(self) -> Status:
+    def _is_full(self) -> bool:
+        quota = self._node.quota
+        # An upload empties the trash if it needs that space.
+        return not quota.has_capacity(quota.compute_max_file_bytes("update") - quota.trash_bytes, "update")
+
+    def _get_status(self, checks_disk: bool) -> Status:
         node, replica = self._node, self._node.replica
         totals, (used_bytes, free_bytes) = node.database.get_totals(), node.quota.get_usage()
         gauges = {
@@ -190,6 +195,8 @@ class StorageServer:
             "repair_bytes_per_second": self._repairer.jobs.get_rate(),
             **{f"{name}_total": count for name, count in node.counters.items()},
         }
+        if checks_disk and self._is_ready.is_set() and self._is_full():
+            gauges["is_full"] = 1
         if node.has_stale_receipts:
             gauges["has_stale_receipts"] = 1
         if data_loss_time := node.database.get_property(DATA_LOSS_PROPERTY):
@@ -213,13 +220,11 @@ class StorageServer:
         if node.replica.header.height < request.min_height:
             raise UnavailableError("the storage node is recovering")
         used_bytes, free_bytes = node.quota.get_usage()
-        # An upload empties the trash if it needs that space.
-        required_bytes = node.quota.compute_max_file_bytes("update") - node.quota.trash_bytes
         return storage.NodeReport(
             shard_count=database.get_totals().assigned_count,
             used_bytes=used_bytes,
             free_bytes=free_bytes,
-            is_full=not node.quota.has_capacity(required_bytes, "update"),
+            is_full=self._is_full(),
             damaged_count=database.count_damaged(),
             damaged=tuple(
                 storage.BlobName(*item) for item in database.list_damaged(storage.MAX_LISTED_SHARDS)

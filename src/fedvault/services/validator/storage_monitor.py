@@ -103,9 +103,7 @@ class StorageMonitor:
     async def _has_room_for_blob(self) -> bool:
         async with self._store_probe_lock:
             if asyncio.get_running_loop().time() >= self._store_probe_time + STORE_PROBE_SECONDS:
-                self._unready_node_ids = await find_unready_nodes(
-                    self._pool, self._consortium_id, self._ledger.head.config
-                )
+                self._unready_node_ids = await find_unready_nodes(self._pool, self._ledger.head.config)
                 self._store_probe_time = asyncio.get_running_loop().time()
         return has_room_without(self._ledger.head.config, self._unready_node_ids)
 
