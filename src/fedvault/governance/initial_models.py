@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import deque
+from functools import partial
 
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client.session import Session
@@ -10,7 +11,7 @@ from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.config import Config
 from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, StoreInitialModel
 from fedvault.remote.task_history import fetch_creation_digest
-from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.remote.transfers import compute_transfer_timeout, transfer_part
 from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.fingerprints import compute_fingerprint
 
@@ -36,12 +37,9 @@ async def upload_initial_model(
                 data = payload[start : start + INITIAL_MODEL_PART_BYTES]
                 request = StoreInitialModel(proposal_digest, fingerprint, index)
                 endpoint = config.active_aggregators[name].endpoint
-                await pool.call(
-                    endpoint,
-                    request,
-                    None,
-                    body=data,
-                    timeout=compute_transfer_timeout(len(committee) * len(data)),
+                timeout = compute_transfer_timeout(len(committee) * len(data))
+                await transfer_part(
+                    index, partial(pool.call, endpoint, request, None, body=data, timeout=timeout)
                 )
         except FedvaultError as error:
             errors.append(f"{name}: {error}")

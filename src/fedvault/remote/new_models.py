@@ -1,6 +1,7 @@
 """Reads of a decided round's model from its aggregators and relays, before the ledger has certified it."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Mapping
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
@@ -88,8 +89,12 @@ def start_fetch(
     return result
 
 
-async def _read_body(transfers: Transfers, peer: Endpoint, request: object, body: memoryview) -> memoryview:
-    await transfers.pool.call(peer, request, None, into=body, timeout=compute_transfer_timeout(len(body)))
+async def read_body(
+    transfers: Transfers, peer: Endpoint, request: object, body: memoryview, min_byte_rate: float = math.inf
+) -> memoryview:
+    """A finite `min_byte_rate` also lengthens the timeout to the duration of `body` at that rate."""
+    timeout = compute_transfer_timeout(len(body)) + len(body) / min_byte_rate
+    await transfers.pool.call(peer, request, None, into=body, timeout=timeout, min_byte_rate=min_byte_rate)
     return body
 
 
@@ -103,17 +108,19 @@ async def fetch_chunks(
 
     async def fetch(source: Source) -> memoryview:
         body = memoryview(bytearray(job.byte_count))
-        return verify(await _read_body(transfers, source.peer, create_request(source), body))
+        return verify(await read_body(transfers, source.peer, create_request(source), body))
 
     return await transfers.fetch_one(job, fetch)
 
 
-async def read_early(transfers: Transfers, job: Job, request: object) -> EarlyRead:
+async def read_early(
+    transfers: Transfers, job: Job, request: object, min_byte_rate: float = math.inf
+) -> EarlyRead:
     """Return the first reply body, for which no hash table may exist yet; raise FedvaultError."""
 
     async def fetch(source: Source) -> EarlyRead:
         body = memoryview(bytearray(job.byte_count))
-        return EarlyRead(source.peer, await _read_body(transfers, source.peer, request, body))
+        return EarlyRead(source.peer, await read_body(transfers, source.peer, request, body, min_byte_rate))
 
     return await transfers.fetch_one(job, fetch)
 
@@ -153,7 +160,7 @@ async def download_model(
         # Only a hedge can find no idle body.
         body = idle_bodies.pop() if idle_bodies else memoryview(bytearray(size))
         try:
-            await _read_body(transfers, source.peer, ReadModelSlice(cipher.header.round_id, index), body)
+            await read_body(transfers, source.peer, ReadModelSlice(cipher.header.round_id, index), body)
             # A duplicate transfer must not overwrite verified bytes.
             if index not in verified:
                 parts = get_parts(payload, geometry.locate_plaintext(index))

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import threading
+from collections import Counter
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -38,7 +39,7 @@ class Peers:
     def __init__(self):
         self.stalling, self.has_model, self.has_refused = set(), False, asyncio.Event()
 
-    async def call(self, endpoint, request, reply_type, into, timeout):
+    async def call(self, endpoint, request, reply_type, into, timeout, min_byte_rate):
         if endpoint in self.stalling:
             await asyncio.Future()
         if not self.has_model:
@@ -196,6 +197,22 @@ async def test_stalling_aggregators_do_not_delay_the_download(scenario, models, 
         if source == "late upload":
             await store(models, "member-01", PAYLOAD, digest)
         assert await download == PAYLOAD
+
+
+@run_async
+async def test_download_continues_after_each_connection_reset(scenario, models, peers, monkeypatch):
+    part_bytes, call_counts = 16, Counter()
+
+    async def read_part(endpoint, request, reply_type, into, **options):
+        call_counts[endpoint] += 1
+        if call_counts[endpoint] % 3 == 0:
+            raise UnavailableError("the connection is lost")
+        into[:] = PAYLOAD[request.part_index * part_bytes :][:part_bytes]
+
+    monkeypatch.setattr(initial_models, "INITIAL_MODEL_PART_BYTES", part_bytes)
+    peers.call = read_part
+    create_task(scenario)
+    assert await models.load_model(scenario.config.for_task("second")) == PAYLOAD
 
 
 @run_async

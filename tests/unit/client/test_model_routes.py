@@ -136,7 +136,7 @@ def run_downloads(faulty_relays, behavior, download_count=1):
     faulty = {node.endpoint for item in genesis.config.members[faulty_relays] for node in item.storage_nodes}
 
     class Pool(UnmeasuredPool):
-        async def call(self, endpoint, request, response_type, *, into, timeout):
+        async def call(self, endpoint, request, response_type, *, into, timeout, min_byte_rate):
             fault = behavior if endpoint in faulty else None
             counts[fault or ("relay" if endpoint in routes.relays else "aggregator")] += 1
             await (asyncio.Event().wait() if fault == "silent" else asyncio.sleep(0.01))

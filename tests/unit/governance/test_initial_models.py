@@ -8,6 +8,7 @@ import pytest
 
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.errors import UnavailableError
+from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES
 from fedvault.governance.initial_models import upload_initial_model
 from tests.support.consortium import create_genesis
 
@@ -33,3 +34,17 @@ def test_other_aggregators_replace_those_of_the_committee_that_are_down():
     assert upload_model(COMMITTEE[:4]) == sorted(set(GENESIS.config.aggregators) - set(COMMITTEE[:4]))
     with pytest.raises(UnavailableError, match="2 aggregators took model 0, expected 3"):
         upload_model(COMMITTEE)
+
+
+def test_upload_continues_after_a_connection_reset():
+    reset_endpoints = set()
+
+    async def call_aggregator(endpoint, request, *arguments, **options):
+        if request.part_index and endpoint not in reset_endpoints:
+            reset_endpoints.add(endpoint)
+            raise UnavailableError("the connection is lost")
+
+    pool = SimpleNamespace(call=call_aggregator, close=AsyncMock())
+    session = SimpleNamespace(genesis=GENESIS, create_proposer_pool=lambda: pool)
+    payload = memoryview(bytes(INITIAL_MODEL_PART_BYTES + 1))
+    assert asyncio.run(upload_initial_model(session, GENESIS.config, bytes(32), payload)) == sorted(COMMITTEE)

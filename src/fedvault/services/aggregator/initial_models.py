@@ -6,6 +6,7 @@ import shutil
 import time
 from collections import defaultdict, deque
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -28,7 +29,7 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Reply
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.task_history import fetch_creation_digest
-from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, compute_transfer_timeout, transfer_part
 from fedvault.runtime.files import create_directory, write_file
 from fedvault.runtime.tasks import start_tasks, wait_uninterrupted
 from fedvault.services.read_limits import ReadLimiter
@@ -225,13 +226,16 @@ class InitialModels:
             for index, start in enumerate(range(0, len(payload), INITIAL_MODEL_PART_BYTES)):
                 part = payload[start : start + INITIAL_MODEL_PART_BYTES]
                 timeout = compute_transfer_timeout(len(part))
-                await self._pool.call(
+                read = partial(
+                    self._pool.call,
                     endpoint,
                     ReadInitialModel(build_round_id(task, 0), index),
                     None,
                     into=part,
                     timeout=timeout,
+                    min_byte_rate=MIN_HOLDER_BYTES_PER_SECOND,
                 )
+                await transfer_part(index, read)
             if await asyncio.to_thread(_is_initial_model, definition, payload):
                 return bytes(payload)
         return None

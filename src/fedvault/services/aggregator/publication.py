@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from fedvault.coordination.coordinator import Coordinator
@@ -63,6 +63,8 @@ class ModelPublisher:
     coordinator: Coordinator
     progress: ConditionWaiters
     request_poll: Callable[[], None]
+    # The models for which an attempt has run out of nodes.
+    _failed_blobs: set[Blob] = field(default_factory=set)
 
     async def prepare_nodes(self) -> None:
         """From the close on, alert the model's relays and holders, and probe the candidate holders."""
@@ -108,7 +110,11 @@ class ModelPublisher:
         """Return whether the ledger accepts the holders. The planned ones are approved during their pulls."""
         config = self.context.ledger.head.config
         self._approve_holders(upload.plan_holders(config))
-        holders = list_holders(await upload.complete(config))
+        try:
+            holders = list_holders(await upload.complete(config))
+        except UnavailableError:
+            self._failed_blobs.add(upload.blob)
+            raise
         self._approve_holders(holders)
         return await self.progress.wait_until(
             lambda: self.coordinator.publish_manifest(table.attested, holders) is not None,
@@ -126,7 +132,9 @@ class ModelPublisher:
         if (model := table.attested.manifest.model) is None:
             await context.ledger.submit_record(ModelRecord(table.attested, ()))
             return
-        upload = self._create_upload(table, model.blob, context.uploads)
+        # The pulls outlast failed requests. With another ranking, the nodes would each start another shard.
+        transfers = Transfers(context.pool, UPLOAD) if model.blob in self._failed_blobs else context.uploads
+        upload = self._create_upload(table, model.blob, transfers)
         if not await self._store_model(table, upload):
             # Without this machine's record of slow and failed nodes, the default holders come first again.
             upload = self._create_upload(table, model.blob, Transfers(context.pool, UPLOAD))

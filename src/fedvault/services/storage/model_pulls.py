@@ -1,22 +1,29 @@
 """Reading a shard of a new model from the aggregators that have computed its partitions."""
 
 import asyncio
+from collections.abc import Coroutine, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from typing import Any
 
-from fedvault.errors import FedvaultError
+from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.blobs import BlobHeader, Receipt, ReceiptClaim
-from fedvault.formats.config import Identity
+from fedvault.formats.config import Endpoint, Identity
 from fedvault.formats.model_requests import PullModelShard, ReadModelShard
 from fedvault.formats.statements import MemberSignature
-from fedvault.remote.new_models import EarlyRead, check_early_read, fetch_chunks, read_early, start_fetch
-from fedvault.runtime.tasks import gather_all
+from fedvault.remote.new_models import EarlyRead, check_early_read, read_body, read_early, start_fetch
+from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most, wait_for_first
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.uploads import Uploads, get_claim
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedTable, verify_shard
 from fedvault.transfers.model_routes import ModelRoutes
 from fedvault.transfers.scheduler import Job, Source
+
+# All holders share each aggregator's link, and TCP starves some of them for long periods when it is full.
+MIN_PULL_BYTES_PER_SECOND = 1000
 
 
 @dataclass(slots=True)
@@ -25,40 +32,132 @@ class _Pull:
 
     result: "asyncio.Future[Receipt | FedvaultError]"
     permits: dict[str, MemberSignature] = field(default_factory=dict)
+    # The slices whose verified chunks the shard's buffer has.
+    verified_slices: set[int] = field(default_factory=set)
+    # The duration of the last read of a single chunk from each machine.
+    chunk_seconds: dict[Endpoint, float] = field(default_factory=dict)
+
+
+async def _finish_reads(reads: Iterable[Coroutine[Any, Any, None]]) -> None:
+    """Raise the first FedvaultError only once all `reads` have ended, so that the others keep their bytes."""
+    errors = []
+    async with start_tasks(*reads) as tasks:
+        for task in tasks:
+            try:
+                await task
+            except FedvaultError as error:
+                errors.append(error)
+    if errors:
+        raise errors[0]
 
 
 class ModelPulls:
     """The handler of PullModelShard. The requests of several aggregators for one shard share one pull.
 
     A default holder reads its shard from the decision on, and the first request only has to verify it.
+
+    A partition is read in one request, which continues while it advances: the bytes of an abandoned body
+    still fill a slow link. Once that is interrupted or overdue, the partition is also read by chunk, so a
+    machine that trickles cannot hold it. A pull that fails leaves its chunks to the next one.
     """
 
     def __init__(self, node: NodeContext, uploads: Uploads) -> None:
         self._node, self._uploads = node, uploads
         self._pulls: dict[ReceiptClaim, _Pull] = {}
+        self._round_waiters = ConditionWaiters()
         # By the model's header, the shard index and the partition's slices.
         self._early_reads: dict[tuple[BlobHeader, int, range], asyncio.Future[EarlyRead | None]] = {}
+        # The models of which the read of a whole partition was overdue or has lost its connections.
+        self._interrupted_headers: set[BlobHeader] = set()
+        # The verified chunks of each failed pull, by slice.
+        self._retained_chunks: dict[ReceiptClaim, dict[int, bytes]] = {}
+
+    def _is_current(self, header: BlobHeader) -> bool:
+        return self._node.replica.get_round_number(header.task) == header.round_number
 
     def start_early_reads(self, header: BlobHeader, routes: ModelRoutes, shard_index: int) -> None:
         node, chunk_bytes = self._node, Geometry(header).chunk_bytes
 
+        async def fail_at_round_end() -> EarlyRead:
+            await self._round_waiters.wait_until(lambda: not self._is_current(header), None)
+            raise RefusedError(f"round {header.round_id} has ended", "round_closed")
+
         async def read_partition(slices: range, machines: list[Source]) -> EarlyRead:
             request = ReadModelShard(header.round_id, shard_index, slices.start, slices.stop, None)
-            return await read_early(
-                node.downloads, Job(1, len(slices) * chunk_bytes, lambda _: machines), request
-            )
+            job = Job(1, len(slices) * chunk_bytes, lambda _: machines)
+            try:
+                read = read_early(node.downloads, job, request, MIN_PULL_BYTES_PER_SECOND)
+                return await wait_for_first(read, fail_at_round_end())
+            except UnavailableError:
+                self._interrupted_headers.add(header)
+                raise
 
         for slices, machines in routes.list_holder_sources(shard_index).items():
             read = start_fetch(node.start_task, read_partition(slices, machines))
             self._early_reads[header, shard_index, slices] = read
 
     def discard_early_reads(self) -> None:
-        """Drop those of ended rounds, whose models have other holders."""
-        self._early_reads = {
-            key: read
-            for key, read in self._early_reads.items()
-            if self._node.replica.get_round_number(key[0].task) == key[0].round_number
+        """Drop those of ended rounds, whose models have other holders, and their retained chunks."""
+        self._round_waiters.notify()
+        is_current = self._is_current
+        self._early_reads = {key: read for key, read in self._early_reads.items() if is_current(key[0])}
+        self._interrupted_headers = set(filter(is_current, self._interrupted_headers))
+        self._retained_chunks = {
+            claim: chunks for claim, chunks in self._retained_chunks.items() if is_current(claim.blob.header)
         }
+
+    async def _fetch_slices(
+        self,
+        pull: _Pull,
+        table: VerifiedTable,
+        shard_index: int,
+        slices: range,
+        machines: list[Source],
+        *,
+        is_split: bool,
+    ) -> memoryview:
+        """Return the shard's verified chunks of `slices`, from one request; raise FedvaultError.
+
+        With `is_split` the links may be full, so the request is hedged only once it is overdue. Instead, a
+        machine's last duration scales its cost, and one that trickles is avoided for the next chunks.
+        """
+        downloads, header, unavailable_peers = self._node.downloads, table.blob.header, set[Endpoint]()
+        byte_count, loop = len(slices) * Geometry(header).chunk_bytes, asyncio.get_running_loop()
+
+        def compute_cost(source: Source) -> float:
+            min_seconds = min(pull.chunk_seconds.values(), default=0.0)
+            return source.cost * (1 + pull.chunk_seconds.get(source.peer, min_seconds)) / (1 + min_seconds)
+
+        def record_duration(source: Source, start_time: float) -> None:
+            if is_split:
+                pull.chunk_seconds[source.peer] = loop.time() - start_time
+
+        def list_sources(job: Job) -> list[Source]:
+            # Another permit helps only after a refusal, and not against a machine that stalls.
+            excluded = unavailable_peers.union(item.peer for item in job.running)
+            idle = [item for item in sources if item.peer not in excluded]
+            return [source._replace(route=signer) for signer in pull.permits for source in idle]
+
+        async def fetch(source: Source) -> memoryview:
+            permit, body = pull.permits[str(source.route)], memoryview(bytearray(byte_count))
+            request = ReadModelShard(header.round_id, shard_index, slices.start, slices.stop, permit)
+            start_time = loop.time()
+            try:
+                await read_body(downloads, source.peer, request, body, MIN_PULL_BYTES_PER_SECOND)
+            except asyncio.CancelledError:
+                record_duration(source, start_time)
+                raise
+            except UnavailableError as error:
+                if not is_split or error.code == "timeout":
+                    unavailable_peers.add(source.peer)
+                raise
+            data = verify_shard(table, shard_index, slices, body).data
+            record_duration(source, start_time)
+            return data
+
+        sources = [item._replace(cost=compute_cost(item)) for item in machines]
+        wait_seconds = compute_transfer_timeout(byte_count) if is_split else 0.0
+        return await downloads.fetch_one(Job(1, byte_count, list_sources, wait_seconds=wait_seconds), fetch)
 
     async def _read_partition(
         self,
@@ -69,40 +168,60 @@ class ModelPulls:
         slices: range,
         machines: list[Source],
     ) -> None:
-        downloads, header = self._node.downloads, table.blob.header
-        chunk_bytes = Geometry(header).chunk_bytes
-        output = shard[slices.start * chunk_bytes : slices.stop * chunk_bytes]
+        header = table.blob.header
+        chunk_bytes, is_interrupted = Geometry(header).chunk_bytes, asyncio.Event()
 
-        def list_sources(job: Job) -> list[Source]:
-            # Another permit helps only after a refusal, and not against a machine that stalls.
-            idle = [item for item in machines if all(item.peer != other.peer for other in job.running)]
-            return [source._replace(route=signer) for signer in pull.permits for source in idle]
+        def copy_chunks(indexes: range, data: memoryview) -> None:
+            shard[indexes.start * chunk_bytes : indexes.stop * chunk_bytes] = data
+            pull.verified_slices.update(indexes)
 
-        def create_request(source: Source) -> ReadModelShard:
-            permit = pull.permits[str(source.route)]
-            return ReadModelShard(header.round_id, shard_index, slices.start, slices.stop, permit)
+        async def read_slices(indexes: range, *, is_split: bool) -> None:
+            data = await self._fetch_slices(pull, table, shard_index, indexes, machines, is_split=is_split)
+            copy_chunks(indexes, data)
 
         def verify(data: memoryview) -> memoryview:
             return verify_shard(table, shard_index, slices, data).data
 
-        pending = self._early_reads.pop((header, shard_index, slices), None)
-        early = await asyncio.shield(pending) if pending else None
-        output[:] = (early and check_early_read(downloads, early, verify)) or await fetch_chunks(
-            downloads, Job(1, len(output), list_sources), create_request, verify
-        )
+        async def read_whole() -> None:
+            pending = self._early_reads.pop((header, shard_index, slices), None)
+            early = await asyncio.shield(pending) if pending else None
+            if early and (data := check_early_read(self._node.downloads, early, verify)):
+                copy_chunks(slices, data)
+            elif header not in self._interrupted_headers:
+                with suppress(UnavailableError):
+                    await read_slices(slices, is_split=False)
+            if not pull.verified_slices.issuperset(slices):
+                is_interrupted.set()
+                await asyncio.Future()
+
+        async def read_by_chunk() -> None:
+            await wait_at_most(is_interrupted.wait(), compute_transfer_timeout(len(slices) * chunk_bytes))
+            self._interrupted_headers.add(header)
+            for index in slices:
+                if index not in pull.verified_slices:
+                    await read_slices(range(index, index + 1), is_split=True)
+
+        if not pull.verified_slices.issuperset(slices):
+            await wait_for_first(read_whole(), read_by_chunk())
 
     async def _pull_shard(
-        self, pull: _Pull, table: VerifiedTable, shard_index: int, shard: memoryview
+        self, pull: _Pull, table: VerifiedTable, claim: ReceiptClaim, shard: memoryview
     ) -> Receipt:
-        node = self._node
+        node, shard_index, geometry = self._node, claim.shard_index, Geometry(table.blob.header)
         try:
+            for index, chunk in self._retained_chunks.pop(claim, {}).items():
+                geometry.get_chunk(shard, index)[:] = chunk
+                pull.verified_slices.add(index)
             head = node.replica.for_task(table.blob.header.task)
             routes = ModelRoutes(
                 node.genesis, head.config, head.state.absent_aggregators, head.state.overdue_count
             )
             read = partial(self._read_partition, pull, table, shard_index, shard)
-            await gather_all(read(*item) for item in routes.list_holder_sources(shard_index).items())
+            await _finish_reads(read(*item) for item in routes.list_holder_sources(shard_index).items())
         except BaseException:
+            self._retained_chunks[claim] = {
+                index: bytes(geometry.get_chunk(shard, index)) for index in pull.verified_slices
+            }
             self._uploads.end_upload(shard)
             raise
         return await self._uploads.store(shard)
@@ -110,7 +229,7 @@ class ModelPulls:
     async def _run_pull(self, claim: ReceiptClaim, table: VerifiedTable, shard: memoryview) -> None:
         pull = self._pulls[claim]
         try:
-            pull.result.set_result(await self._pull_shard(pull, table, claim.shard_index, shard))
+            pull.result.set_result(await self._pull_shard(pull, table, claim, shard))
         except FedvaultError as error:
             pull.result.set_result(error)
         finally:
