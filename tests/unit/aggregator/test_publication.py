@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedvault.errors import RefusedError
+from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
 from fedvault.remote.transfers import Transfers
@@ -46,13 +46,15 @@ class Publication(Round, UnmeasuredPool):
         claim = ReceiptClaim(self.table.attested.manifest.model.blob, request.shard_index, 0)
         return Receipt(0, self.consortium.sign(endpoint.public_key, Tag.RECEIPT, claim))
 
-    def certify_model(self):
+    def create_publisher(self):
         home = SimpleNamespace(name=self.machine.organization, genesis=self.consortium.genesis)
         context = SimpleNamespace(
             home=home, ledger=self, pool=self, uploads=self.uploads, sign=lambda *_: bytes(64)
         )
-        publisher = ModelPublisher(context, self.coordinators[self.machine], ConditionWaiters(), lambda: None)
-        run_in_virtual_time(publisher.certify_model(self.table))
+        return ModelPublisher(context, self.coordinators[self.machine], ConditionWaiters(), lambda: None)
+
+    def certify_model(self):
+        run_in_virtual_time(self.create_publisher().certify_model(self.table))
 
 
 def test_publisher_without_approvals_returns_to_the_default_holders():
@@ -62,6 +64,30 @@ def test_publisher_without_approvals_returns_to_the_default_holders():
         current.uploads.record_failure(node.endpoint)
     current.certify_model()
     assert current.ledger.head.block.records[0].receipts == default_receipts
+
+
+def test_retry_after_failed_requests_asks_only_the_default_holders():
+    """Their pulls are still running, and another node would start a new one."""
+    current, endpoints = Publication(), set()
+    config, default_receipts = current.head.config, current.consortium.create_model(current.head).receipts
+    publisher, call_node = current.create_publisher(), current.call
+
+    async def record_call(endpoint, *arguments, **options):
+        endpoints.add(endpoint)
+        return await call_node(endpoint, *arguments, **options)
+
+    async def certify_twice():
+        current.refusal = UnavailableError("no reply", "timeout")
+        with pytest.raises(UnavailableError):
+            await publisher.certify_model(current.table)
+        current.refusal, current.call = None, record_call
+        await publisher.certify_model(current.table)
+
+    current.uploads.health.is_suspect = lambda peer, _: (
+        peer == config.nodes[default_receipts[0].node_id].endpoint
+    )
+    run_in_virtual_time(certify_twice())
+    assert endpoints == {config.nodes[receipt.node_id].endpoint for receipt in default_receipts}
 
 
 def test_refusal_ends_the_upload_once_an_attester_has_replaced_its_key():
