@@ -642,3 +642,6 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1323](1323-the-radius-of-a-near-copy-with-momentum.md) | The radius of a near copy with momentum | Holds |
 | [1324](1324-refusals-that-ended-a-script.md) | Two refusals that ended a script | Holds |
 | [1325](1325-a-checksum-for-pending-updates.md) | A checksum for pending updates | Holds |
+| [1340](1340-slow-links-and-model-pulls.md) | On slow aggregator links, a decided round never ended | Holds |
+| [1341](1341-resets-and-model-pulls.md) | Connection resets kept a decided round from ending | Holds |
+| [1342](1342-full-node-counted-as-room.md) | A full or read-only node counted as room for a blob | Holds |
