@@ -149,11 +149,12 @@ from fedvault.services.storage.service import run_storage_node
 home, data_directory, function_name, error_name = sys.argv[1:]
 function, trigger = getattr(os, function_name), Path(data_directory, "fail-once")
 
-def fail_once(*arguments):
-    if trigger.exists():
+def fail_once(descriptor, *arguments):
+    # The node writes its cache of the head in the background.
+    if trigger.exists() and "/shards/" in os.readlink(f"/proc/self/fd/{descriptor}"):
         trigger.unlink()
         raise OSError(getattr(errno, error_name), error_name)
-    return function(*arguments)
+    return function(descriptor, *arguments)
 
 setattr(os, function_name, fail_once)
 run_event_loop(run_storage_node(ServiceOptions(Home(Path(home)), "storage-0", Path(data_directory))))
