@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 
-from fedvault.errors import UnavailableError
+from fedvault.errors import DurabilityError, UnavailableError
 from fedvault.formats.requests import BlobQuery, RunQuery
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.chain import Ledger
@@ -163,6 +163,18 @@ def test_no_outdated_page_changes_a_read(tmp_path):
                 except CorruptDatabaseError:
                     error_count += 1
     assert error_count
+
+
+def test_failed_commit_is_not_taken_for_a_damaged_database(tmp_path):
+    path = tmp_path / DATABASE_NAME
+    append_rows(path, {b"a": b"1"}, b"1")
+    # SQLITE_TOOBIG fails the transaction after it has written its history rows.
+    execute_sql(path, "CREATE TRIGGER fail AFTER INSERT ON checkpoint BEGIN SELECT zeroblob(1 << 32); END")
+    with closing(LedgerDatabase(path)) as database:
+        database.verify_history()
+        with pytest.raises(DurabilityError):
+            database.append([], {b"a": b"2"}, [], b"2")
+        assert database.read_value(b"a") == b"1"
 
 
 def test_running_validator_detects_the_loss_of_its_last_block(tmp_path):

@@ -4,7 +4,7 @@ import sqlite3
 import struct
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -299,12 +299,17 @@ class LedgerDatabase:
                 "INSERT OR REPLACE INTO checkpoint VALUES (0, ?)", (_add_checksum(0, checkpoint),)
             )
             if self._range_sums is not None:
-                for key, change in sum_changes.items():
-                    self._range_sums.add_change(key, change)
-                data = _add_checksum(0, encode((self._range_sums.total, zlib.crc32(checkpoint))))
+                total = self._range_sums.total + sum(sum_changes.values())
+                data = _add_checksum(0, encode((total, zlib.crc32(checkpoint))))
                 connection.execute("INSERT OR REPLACE INTO history_sum VALUES (0, ?)", (data,))
             connection.execute("COMMIT")
         except sqlite3.DatabaseError as error:
+            # A read before the process stops would take uncommitted rows for damage.
+            with suppress(sqlite3.DatabaseError):
+                connection.rollback()
             raise self._translate_error(error) from error
+        if self._range_sums is not None:
+            for key, change in sum_changes.items():
+                self._range_sums.add_change(key, change)
         if blocks:
             self._block_count = blocks[-1].header.height + 1
