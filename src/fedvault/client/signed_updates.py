@@ -124,6 +124,7 @@ class SignedUpdate:
             session.uploads,
             sender.send_shard,
             check_refusal=partial(check_authorization, session.ledger, self.authorization),
+            read_head=session.ledger.find_confirmed_head,
         )
 
     @property

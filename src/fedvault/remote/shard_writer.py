@@ -16,6 +16,7 @@ from fedvault.ledger.placement import count_by_owner, rank_nodes, select_nodes
 from fedvault.ledger.repairers import list_former_readers
 from fedvault.network.sockets import parse_address
 from fedvault.remote.holder_probes import probe_holder
+from fedvault.remote.ledger_client import Head
 from fedvault.remote.stored_shards import find_stored_shards
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import start_background_task, wait_for_first
@@ -64,6 +65,8 @@ class Upload:
 
     A node's refusal proves nothing, so it only starts `check_refusal` beside the transfers. That ends the
     upload by raising the ledger's reason, if there is one.
+
+    A receipt counts its node's starts, so one that seems invalid is checked again with `read_head`.
     """
 
     consortium_id: bytes
@@ -73,6 +76,7 @@ class Upload:
     send: Callable[[StorageNode, int], Awaitable[Receipt]]
     uses_own_link: bool = True
     check_refusal: Callable[[], Awaitable[object]] | None = None
+    read_head: Callable[[], Awaitable[Head | None]] | None = None
     receipts: dict[int, Receipt] = field(default_factory=dict)
     # The owners of discarded receipts. Their nodes rank last, since each could invalidate its receipt too.
     _avoided_members: set[str] = field(default_factory=set)
@@ -128,7 +132,12 @@ class Upload:
     async def _store_shard(self, config: Config, source: Source) -> None:
         node = config.nodes[_get_node_id(source)]
         receipt = Receipt(node.node_id, (await self.send(node, source.part)).signature)
-        self._check_receipt(config, source.part, receipt)
+        try:
+            self._check_receipt(config, source.part, receipt)
+        except UnavailableError:
+            if not (self.read_head and (head := await self.read_head())):
+                raise
+            self._check_receipt(head.config, source.part, receipt)
         self.receipts.setdefault(source.part, receipt)
 
     def _rank_candidates(self, config: Config, default_ranking: list[int]) -> list[int]:

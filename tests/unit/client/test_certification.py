@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
@@ -13,6 +15,7 @@ from fedvault.remote.transfers import Transfers
 from tests.support.consortium import Consortium
 from tests.support.governance import create_key_rotation
 from tests.support.pools import UnmeasuredPool
+from tests.support.repair import create_empty_start_record
 
 MAX_LOOP_ITERATIONS = 1000
 
@@ -63,3 +66,30 @@ def test_member_that_invalidates_its_receipt_is_replaced_once_and_without_a_time
 
     assert faulty not in {config.node_owners[receipt.node_id].name for receipt in asyncio.run(certify())}
     assert len(rotated_nodes) == 1
+
+
+@pytest.mark.parametrize("is_first_receipt_forged", [False, True])
+def test_nodes_that_restart_during_an_upload_get_one_shard_each(is_first_receipt_forged):
+    consortium, receivers = Consortium(), []
+    ledger, consortium_id = consortium.create_ledger(), consortium.consortium_id
+    config, blob = ledger.head.config, consortium.create_blob(ledger.head, "member-00", bytes(32))
+
+    async def send(node, shard_index):
+        receivers.append(node.node_id)
+        if is_first_receipt_forged and len(receivers) == 1:
+            return Receipt(0, bytes(64))
+        consortium.commit(ledger, create_empty_start_record(consortium, ledger.head, node.node_id))
+        value = ReceiptClaim(blob, shard_index, 0).build_signed_value(1)
+        return Receipt(0, consortium.sign(node.endpoint.public_key, Tag.RECEIPT, value))
+
+    async def find_confirmed_head():
+        return ledger.head
+
+    async def complete_upload():
+        transfers = Transfers(UnmeasuredPool())
+        upload = Upload(consortium_id, blob, config.storage, transfers, send, read_head=find_confirmed_head)
+        return await upload.complete(config)
+
+    receipts = asyncio.run(complete_upload())
+    check_receipts(consortium_id, ledger.head.config, config, blob, receipts)
+    assert len(receivers) == len(receipts) + is_first_receipt_forged

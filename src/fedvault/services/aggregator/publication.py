@@ -100,6 +100,7 @@ class ModelPublisher:
             partial(_request_pull, context, table, blob),
             uses_own_link=False,
             check_refusal=check_attestations,
+            read_head=context.ledger.find_confirmed_head,
         )
 
     def _approve_holders(self, holders: Sequence[int]) -> None:
