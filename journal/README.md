@@ -645,3 +645,6 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1340](1340-slow-links-and-model-pulls.md) | On slow aggregator links, a decided round never ended | Holds |
 | [1341](1341-resets-and-model-pulls.md) | Connection resets kept a decided round from ending | Holds |
 | [1342](1342-full-node-counted-as-room.md) | A full or read-only node counted as room for a blob | Holds |
+| [1305](1305-an-upload-rejected-restarted-nodes.md) | An upload rejected every node that restarted during it | Holds |
+| [1306](1306-a-failed-commit-looked-like-damage.md) | A failed commit looked like a damaged database | Holds |
+| [1307](1307-a-fault-that-hit-the-cache.md) | A test's fault hit the cache instead of the shard | Holds |
