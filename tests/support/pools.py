@@ -10,5 +10,8 @@ class UnmeasuredPool(SimpleNamespace):
     def get_peer(self, endpoint):
         return SimpleNamespace(sent_body_bytes=0, received_body_bytes=0)
 
+    def is_receiving_message(self, endpoint):
+        return False
+
     def iterate_quiet_peers(self):
         return iter(())

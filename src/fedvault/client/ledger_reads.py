@@ -37,7 +37,7 @@ from fedvault.ledger.retractions import (
     verify_revocations,
 )
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient, fetch_verified
-from fedvault.remote.validators import REFUSAL_TYPES, REPLY_TIMEOUT_SECONDS
+from fedvault.remote.validators import REFUSAL_TYPES
 from fedvault.runtime.tasks import start_tasks, wait_at_most
 
 STATUS_TIMEOUT_SECONDS = 1.0
@@ -204,9 +204,7 @@ async def _iterate_own_blocks(
 
     async def call(request: object, response_type: Any) -> Any:
         try:
-            return await ledger.validators.pool.call(
-                endpoint, request, response_type, timeout=REPLY_TIMEOUT_SECONDS
-            )
+            return await ledger.validators.call_server(endpoint, request, response_type)
         except REFUSAL_TYPES as error:
             # One validator can refuse this home's key, but cannot speak for the ledger.
             is_confirmed = is_key_refusal(error) and UNCONFIRMED_REFUSAL not in str(error)

@@ -1,7 +1,7 @@
 """A validator as a deterministic state machine: events and the time go in, effects come out."""
 
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 
 from fedvault.consensus.block_tree import BlockTree
@@ -75,6 +75,7 @@ class Replica:
         now_ms: int,
         settings: ReplicaSettings | None = None,
         offline_members: frozenset[str] | None = None,
+        is_receiving: Callable[[bytes], bool] = lambda _: False,
     ) -> None:
         self.ledger = ledger
         context = self._context = ReplicaContext(ledger, signing_key, settings or ReplicaSettings(), now_ms)
@@ -84,7 +85,7 @@ class Replica:
         self._bursts = BurstCollector(context, self._pool)
         self._forwarder = RecordForwarder(context, self._pool)
         self._closer, self._ticks = TaskClosers(context, self._pool), TickVoter(context, self._pool)
-        self._synchronizer, self._conflicts = Synchronizer(context), ConflictDetector(context)
+        self._synchronizer, self._conflicts = Synchronizer(context, is_receiving), ConflictDetector(context)
         self._restart = RestartProtocol(context, self._voter, self._pool, nonce, offline_members)
         self._last_votes: dict[bytes, Vote] = {}
         self._next_epoch_messages: dict[bytes, deque[Message]] = {}

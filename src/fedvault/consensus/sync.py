@@ -1,9 +1,12 @@
 """Fetches the committed blocks, certificates and notarized blocks that a replica lacks, and serves them."""
 
+from collections.abc import Callable
+
 from fedvault.consensus.block_tree import BlockTree
 from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.messages import Heartbeat, SyncRequest, SyncResponse
 from fedvault.consensus.settings import MAX_BLOCKS_PER_MESSAGE, MAX_SYNC_BATCH_BYTES
+from fedvault.formats.requests import compute_reply_limit
 from fedvault.ledger.prover import create_batch
 
 
@@ -33,13 +36,16 @@ class Synchronizer:
     Asks one peer at a time, in rotation, so a silent or lying peer costs one retry interval.
 
     What is missing is usually in flight, so the first request waits a moment.
+
+    `is_receiving(peer)` is whether a part of a message has arrived from `peer`. It only postpones requests.
     """
 
-    def __init__(self, context: ReplicaContext) -> None:
-        self._context = context
+    def __init__(self, context: ReplicaContext, is_receiving: Callable[[bytes], bool]) -> None:
+        self._context, self._is_receiving = context, is_receiving
         # The heartbeats that claim more than this replica had, each with the time at which to act on it.
         self._claims: dict[bytes, tuple[int, Heartbeat]] = {}
-        self._asked_peers: set[bytes] = set()
+        # By peer: the time of its latest request, if that is unanswered.
+        self._request_times: dict[bytes, int] = {}
         self._peer_index = context.validators.own_index or 0
         self._missing_since_ms: int | None = None
         self._next_request_ms = context.now_ms
@@ -52,9 +58,7 @@ class Synchronizer:
 
     def accept_response(self, sender: bytes) -> bool:
         """Return whether `sender` has an unanswered request."""
-        is_expected = sender in self._asked_peers
-        self._asked_peers.discard(sender)
-        return is_expected
+        return self._request_times.pop(sender, None) is not None
 
     def record_progress(self) -> None:
         """A response was useful, so the next request need not wait."""
@@ -77,10 +81,21 @@ class Synchronizer:
             return
         self._next_request_ms = context.now_ms + context.timeout.duration_ms // 2
         context.set_timer(self._next_request_ms)
+        receiving = {
+            peer: time_ms for peer, time_ms in self._request_times.items() if self._is_receiving(peer)
+        }
+        # A round can wait for a replica that votes, so faulty peers must not delay its requests.
+        if receiving and (context.ledger.is_catching_up or not own.is_voting):
+            start_ms = min(receiving.values())
+            unanswered_count = sum(time_ms >= start_ms for time_ms in self._request_times.values())
+            if unanswered_count >= compute_reply_limit((context.now_ms - start_ms) / 1000):
+                return
         # Liars could monopolize the claims, so what is known to be missing is asked of every peer in turn.
         if peer := self._select_peer(set() if is_missing else claimants):
             self._claims.pop(peer, None)
-            self._asked_peers.add(peer)
+            if peer in receiving:
+                return
+            self._request_times[peer] = context.now_ms
             digests = tuple(tree.missing_digests)[:MAX_BLOCKS_PER_MESSAGE]
             context.send(
                 (peer,), SyncRequest(own.height, context.ledger.verifier.epoch, tree.missing_view, digests)

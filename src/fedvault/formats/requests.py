@@ -26,8 +26,17 @@ MAX_QUERY_ROUNDS = 1000
 TAG_PAGE_SIZE = 2000
 MAX_FINISHED_TASK_PAGE = 32
 MAX_BATCH_BYTES = 4 * 2**20
+# While a reply arrives, this many validators may have the same request, and one more after each interval.
+# Further replies would only share a slow link, but a single validator could send its reply slowly.
+CONCURRENT_REPLY_COUNT = 2
+EXTRA_REPLY_INTERVAL_SECONDS = 10.0
 
 WaitTime: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)]
+
+
+def compute_reply_limit(elapsed_seconds: float) -> int:
+    """Return how many validators may have an unanswered request while one's reply arrives."""
+    return CONCURRENT_REPLY_COUNT + int(elapsed_seconds / EXTRA_REPLY_INTERVAL_SECONDS)
 
 
 class GetStatus(Struct, frozen=True, tag="get_status"):

@@ -17,7 +17,7 @@ from fedvault.network.connection import Connection
 from fedvault.network.data_connections import DataConnectionLimit, DataConnections
 from fedvault.network.frames import get_byte_view
 from fedvault.network.incoming_body import IncomingBody
-from fedvault.network.limits import Limits
+from fedvault.network.limits import MAX_MESSAGE_BYTES, Limits
 from fedvault.network.proxy import find_proxy, open_tunnel
 from fedvault.network.resolver import Resolver
 from fedvault.network.session import ControlConnection
@@ -77,6 +77,9 @@ class PendingCall(asyncio.Future[bytes]):
     timer: asyncio.TimerHandle | None = None
     # The session's count of body bytes by which a correct server has delivered this call's.
     end_bytes: float = math.inf
+    # The timeout starts again while messages arrive at this rate, up to `end_message_bytes` in total.
+    min_message_rate: float = math.inf
+    end_message_bytes: float = math.inf
 
     def cancel(self, msg: Any = None) -> bool:
         # Task.cancel calls this synchronously, so the buffers are free before the task has resumed.
@@ -288,11 +291,16 @@ class ClientConnection(ControlConnection):
         self, call: PendingCall, deadline: float, timeout: float, min_byte_rate: float = math.inf
     ) -> None:
         if not call.done():
-            arguments = call, timeout, min_byte_rate, self._count_delivered_bytes()
+            arguments = call, timeout, min_byte_rate, self._count_delivered_bytes(), self.received_bytes
             call.timer = self.loop.call_at(deadline, self._check_deadline, *arguments)
 
     def _check_deadline(
-        self, call: PendingCall, timeout: float, min_byte_rate: float, previous_bytes: int
+        self,
+        call: PendingCall,
+        timeout: float,
+        min_byte_rate: float,
+        previous_bytes: int,
+        previous_message_bytes: int,
     ) -> None:
         """Only the bodies in progress at the first deadline extend it, so a server cannot starve one call."""
         if min_byte_rate < math.inf:
@@ -301,6 +309,14 @@ class ClientConnection(ControlConnection):
             delivered_bytes = self._count_delivered_bytes()
             call.end_bytes = min(call.end_bytes, delivered_bytes + self._body_bytes)
             if previous_bytes + min_byte_rate * timeout <= delivered_bytes <= call.end_bytes:
+                self.set_deadline(call, self.loop.time() + timeout, timeout, min_byte_rate)
+                return
+        if self.is_receiving_message:
+            # The reply is the current message, or follows it.
+            limit_bytes = self.received_bytes + self.parser.missing_bytes + MAX_MESSAGE_BYTES
+            call.end_message_bytes = min(call.end_message_bytes, limit_bytes)
+            min_bytes = previous_message_bytes + call.min_message_rate * timeout
+            if min_bytes <= self.received_bytes <= call.end_message_bytes:
                 self.set_deadline(call, self.loop.time() + timeout, timeout, min_byte_rate)
                 return
         self.fail_call(call, create_timeout_error(self._peer.address, timeout))

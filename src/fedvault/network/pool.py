@@ -138,6 +138,7 @@ class ConnectionPool:
         into: memoryview | None = None,
         timeout: float | None = None,
         min_byte_rate: float = math.inf,
+        min_message_rate: float = math.inf,
         on_sent: Callable[[], object] | None = None,
     ) -> T: ...
 
@@ -152,6 +153,7 @@ class ConnectionPool:
         into: memoryview | None = None,
         timeout: float | None = None,
         min_byte_rate: float = math.inf,
+        min_message_rate: float = math.inf,
         on_sent: Callable[[], object] | None = None,
     ) -> Any: ...
 
@@ -165,6 +167,7 @@ class ConnectionPool:
         into: memoryview | None = None,
         timeout: float | None = None,
         min_byte_rate: float = math.inf,
+        min_message_rate: float = math.inf,
         on_sent: Callable[[], object] | None = None,
     ) -> Any:
         """Send `request` and `body`, and return the reply, whose body must exactly fill `into`.
@@ -175,7 +178,8 @@ class ConnectionPool:
         and the server refuses the key while another is untried.
 
         The `timeout` starts again if the server's bodies, which share one queue, have advanced at
-        `min_byte_rate` during it. They also delay a reply without a body.
+        `min_byte_rate` during it. They also delay a reply without a body. It also starts again if a message
+        of the server is incomplete, and the connection has received `min_message_rate` bytes per second.
         """
         payload = frames.encode_message(request)
         deadline = None if timeout is None else asyncio.get_running_loop().time() + timeout
@@ -183,7 +187,7 @@ class ConnectionPool:
         while True:
             try:
                 reply = await self._send_call(
-                    endpoint, payload, body, into, timeout, deadline, min_byte_rate, on_sent
+                    endpoint, payload, body, into, timeout, deadline, min_byte_rate, min_message_rate, on_sent
                 )
                 break
             except KeyRefusedError as error:
@@ -209,6 +213,7 @@ class ConnectionPool:
         timeout: float | None,
         deadline: float | None,
         min_byte_rate: float,
+        min_message_rate: float,
         on_sent: Callable[[], object] | None,
     ) -> bytes:
         connection = self._get_connection(self.get_peer(endpoint))
@@ -224,6 +229,7 @@ class ConnectionPool:
         try:
             call = connection.start_call(payload, body, into, on_sent)
             if deadline is not None:
+                call.min_message_rate = min_message_rate
                 connection.set_deadline(call, deadline, timeout or 0.0, min_byte_rate)
             return await call
         finally:
@@ -255,6 +261,11 @@ class ConnectionPool:
         if peer.is_down:
             self._reconnect_after_backoff(peer)
         return peer.is_down
+
+    def is_receiving_message(self, endpoint: EndpointLike) -> bool:
+        """Return whether a part of a message has arrived from `endpoint`, which is not down."""
+        peer = self._peers.get((endpoint.address, endpoint.public_key))
+        return bool(peer and peer.connection and not peer.is_down and peer.connection.is_receiving_message)
 
     async def _wait_for_handshake(self, endpoint: EndpointLike) -> ClientConnection:
         connection = self._get_connection(self.get_peer(endpoint))

@@ -115,6 +115,10 @@ class Server:
     def connection_count(self) -> int:
         return len(self._handshaking) + len(self._reconnecting) + len(self._refused) + len(self._admitted)
 
+    def is_receiving_message(self, peer_key: bytes) -> bool:
+        """Return whether a part of a message has arrived on a connection of `peer_key`."""
+        return any(item.peer_key == peer_key and item.is_receiving_message for item in self.sessions.values())
+
     def get_usage(self, organization: str) -> OrganizationUsage:
         return self._usages.setdefault(organization, OrganizationUsage(organization))
 

@@ -126,6 +126,11 @@ class ControlConnection(Connection):
         return self.turn is not None or any(item.turn is not None for item in self.data_connections.values())
 
     @property
+    def is_receiving_message(self) -> bool:
+        """Whether a part of a message has arrived, and its rest has not."""
+        return bool(self.parser.partial)
+
+    @property
     def _has_unread_input(self) -> bool:
         return bool(self.parser.missing_bytes) or self.turn is not None
 

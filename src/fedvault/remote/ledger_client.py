@@ -28,7 +28,7 @@ from fedvault.ledger.heads import Head as Head
 from fedvault.ledger.heads import create_head
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.head_cache import HeadCache, list_bootstrap_addresses, read_cached_head
-from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS, RETRY_SECONDS, ValidatorPool
+from fedvault.remote.validators import RETRY_SECONDS, ValidatorPool
 from fedvault.runtime.tasks import ConditionWaiters, gather_all, set_stage
 
 T = TypeVar("T")
@@ -39,6 +39,7 @@ PROOF_HEDGE_SECONDS = 0.25
 CONFIRMATION_SECONDS = 5.0
 QUERY_ATTEMPT_SECONDS = 15.0
 MAX_CACHED_CONFIGS = 40
+BATCH_BYTES = 2**20
 
 
 class LostBlocksError(IntegrityError):
@@ -239,7 +240,7 @@ class LedgerClient:
 
     async def _adopt_head_from(self, endpoint: Endpoint, min_height: int) -> None:
         """Adopt that server's head if it has `min_height`. Every other known endpoint may be outdated."""
-        call = partial(self.validators.pool.call, endpoint, timeout=REPLY_TIMEOUT_SECONDS)
+        call = partial(self.validators.call_server, endpoint)
         # One server's refusal means nothing.
         with suppress(FedvaultError):
             proof = await fetch_verified(
@@ -386,19 +387,22 @@ class LedgerClient:
 
     async def run_query(self, query: requests.Query, answer_type: Any, head: Head) -> Any:
         """Return the answer on which f + 1 validators agree, about the records up to `head`."""
-        request = requests.RunQuery(query, head.state.record_count)
+        request, timeout = requests.RunQuery(query, head.state.record_count), QUERY_ATTEMPT_SECONDS
         while True:
             required_count = self.validators.honest_count
             counts: Counter[bytes] = Counter()
             with suppress(TimeoutError):
                 async with (
-                    asyncio.timeout(QUERY_ATTEMPT_SECONDS),
+                    asyncio.timeout(timeout),
                     aclosing(self.validators.ask_all(request, answer_type, required_count)) as answers,
                 ):
                     async for answer in answers:
                         counts[encoded := encode(answer)] += 1
                         if counts[encoded] == required_count:
                             return answer
+            if self.validators.is_receiving_reply():
+                # The link may be too slow for this timeout.
+                timeout *= 2
             await asyncio.sleep(RETRY_SECONDS)
 
     async def submit_record(
@@ -488,12 +492,14 @@ class LedgerClient:
             _require(height <= limit)
             _require(
                 height >= min(limit, max(known_height, batch.anchor.commit.header.height))
-                or len(encode(batch.blocks)) >= requests.MAX_BATCH_BYTES
+                or len(encode(batch.blocks)) >= BATCH_BYTES
             )
             verified.append(self.verifier.verify_batch(batch, first_height))
 
         await self._fetch(
-            lambda wait_ms: requests.GetBlocks(first_height, self.verifier.epoch, wait_ms, last_height),
+            lambda wait_ms: requests.GetBlocks(
+                first_height, self.verifier.epoch, wait_ms, last_height, BATCH_BYTES
+            ),
             BlockBatch,
             verify,
             hedge_seconds,

@@ -5,12 +5,13 @@ import math
 import time
 import zlib
 from collections import defaultdict
-from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Mapping, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterable, Mapping, Sequence
 from itertools import islice
 from typing import Any, TypeVar
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import Config, Endpoint
+from fedvault.formats.requests import compute_reply_limit
 from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
 from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, ExitRefusalError, find_agreed_exit, is_key_refusal
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool, UnexpectedServerKeyError
@@ -26,6 +27,8 @@ LONG_POLL_MS = 30_000
 SHORT_POLL_WAIT_FRACTION = 1 / 16
 MAX_SHORT_POLL_SECONDS = 3.0
 REPLY_TIMEOUT_SECONDS = 30.0
+# A reply outlasts its timeout at this rate, because many can share a slow link.
+MIN_REPLY_BYTES_PER_SECOND = 2_000
 RETRY_SECONDS = 0.25
 ROTATION_SECONDS = 1.0
 # Replies are late after three times the median reply's duration plus the minimum, or after the maximum.
@@ -186,6 +189,11 @@ class ValidatorPool:
         if endpoint := self._lag_checks.select_due_endpoint(self.endpoints):
             start_background_task(self._adopt_head(endpoint, height + 1))
 
+    def is_receiving_reply(self, endpoints: Iterable[Endpoint] | None = None) -> bool:
+        """Return whether a part of a reply has arrived from one of `endpoints`, by default any validator."""
+        endpoints = self.endpoints if endpoints is None else map(self.get_current_endpoint, endpoints)
+        return any(map(self.pool.is_receiving_message, endpoints))
+
     async def ask_any(
         self,
         attempt: Callable[[Endpoint, int], Awaitable[T | None]],
@@ -197,7 +205,7 @@ class ValidatorPool:
         The first of `endpoints` that is not down is asked first. After each failure or None, and every
         `hedge_seconds`, the validator that any call has asked longest ago is added. Only the first attempts
         are long polls, so that a long wait does not occupy every validator. The first validator is usually
-        the nearest, so its long poll is repeated.
+        the nearest, so its long poll is repeated. While a reply arrives, `compute_reply_limit` applies.
         """
         refusals = _Refusals(self._owners, lambda: self._current)
         ask_times: dict[Endpoint, float] = {}
@@ -241,19 +249,31 @@ class ValidatorPool:
                 raise error
             refusals.add(source.peer, error)
 
-        job = Job(1, 0, list_sources, hedge_seconds)
+        def admit_attempt(_: Source) -> float:
+            is_at_limit = len(job.running) >= compute_reply_limit(_read_loop_time() - start_time)
+            peers = (source.peer for source in job.running)
+            return RETRY_SECONDS if is_at_limit and self.is_receiving_reply(peers) else 0.0
+
+        job = Job(1, 0, list_sources, hedge_seconds, admit=admit_attempt)
         return (await self._requests.run_job(job, ask_validator, record_failure))[0]
 
     def get_current_endpoint(self, endpoint: Endpoint) -> Endpoint:
         return self._current.get(self._owners.get(endpoint, ""), endpoint)
 
+    async def call_server(
+        self, endpoint: Endpoint, request: Any, response_type: Any, wait_ms: int = 0
+    ) -> Any:
+        """Call exactly `endpoint`. It can prolong its reply, so the caller needs a hedge or timeout."""
+        timeout = REPLY_TIMEOUT_SECONDS + wait_ms / 1000
+        return await self.pool.call(
+            endpoint, request, response_type, timeout=timeout, min_message_rate=MIN_REPLY_BYTES_PER_SECOND
+        )
+
     async def call(self, endpoint: Endpoint, request: Any, response_type: Any, wait_ms: int = 0) -> Any:
-        """Call the validator that has, or had, `endpoint`."""
+        """Call the validator that has, or had, `endpoint`, like `call_server`."""
         endpoint = self.get_current_endpoint(endpoint)
         try:
-            return await self.pool.call(
-                endpoint, request, response_type, timeout=REPLY_TIMEOUT_SECONDS + wait_ms / 1000
-            )
+            return await self.call_server(endpoint, request, response_type, wait_ms)
         except UnexpectedServerKeyError:
             await self._adopt_head(Endpoint(endpoint.address, ANY_SERVER_KEY), 0)
             raise

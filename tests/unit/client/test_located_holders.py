@@ -27,7 +27,7 @@ def test_validator_replaces_only_holders_that_are_not_active(drained_count):
         scenario.commit_changes(governance.SetRoles(owner.name, removed=("storage",)))
     hint = (min(scenario.config.nodes.keys() - holders),) * len(holders)
 
-    async def call(endpoint, request, response_type, timeout):
+    async def call(endpoint, request, response_type, timeout, min_message_rate):
         return LocatedRecord(prover.create_record_proof(scenario.ledger, ledger_index, request.epoch), hint)
 
     pool = SimpleNamespace(call=call, get_round_trip=lambda _: 0.0, is_down=lambda _: False)

@@ -21,7 +21,7 @@ class LyingValidators:
         self._lying_keys = {config.validator_endpoints[name].public_key for name in liars}
         self._lie, self._answer = lie, answer
 
-    async def call(self, endpoint, request, response_type, timeout):
+    async def call(self, endpoint, request, response_type, timeout, min_message_rate):
         await asyncio.sleep(REPLY_SECONDS)
         if endpoint.public_key in self._lying_keys:
             return self._lie(request)
@@ -31,6 +31,9 @@ class LyingValidators:
 
     def get_round_trip(self, endpoint):
         return 0.0
+
+    def is_receiving_message(self, endpoint):
+        return False
 
     def is_down(self, endpoint):
         return False

@@ -25,7 +25,7 @@ def test_refusal_of_a_lagging_validator_is_not_final(cause, expected):
         wait_for_head=None,
         read_barrier=None,
         head=SimpleNamespace(config=genesis.config),
-        validators=SimpleNamespace(pool=SimpleNamespace(call=refuse, connect=AsyncMock())),
+        validators=SimpleNamespace(call_server=refuse, pool=SimpleNamespace(connect=AsyncMock())),
     )
     with pytest.raises(expected, match=cause):
         run_event_loop(list_records(ledger, "member-02"))

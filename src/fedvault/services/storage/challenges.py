@@ -17,6 +17,8 @@ from fedvault.remote.node_probes import (
     send_challenge,
 )
 from fedvault.remote.parity_checks import run_parity_check
+from fedvault.remote.validators import REPLY_TIMEOUT_SECONDS
+from fedvault.runtime.tasks import run_with_timeout
 from fedvault.services.storage.assignments import FIRST_POSITION, Position, get_position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey
@@ -77,7 +79,8 @@ class Challenger:
         name = BlobName(*get_position(entry.blob.header)) if entry else None
         for validator in validators.endpoints[:REPORTED_VALIDATOR_COUNT]:
             with suppress(FedvaultError):
-                await validators.call(validator, ReportNode(node_id, name), LossVote | None)
+                call = validators.call(validator, ReportNode(node_id, name), LossVote | None)
+                await run_with_timeout(call, REPLY_TIMEOUT_SECONDS)
 
     async def _wait_intervals(self, interval_count: int) -> None:
         interval = compute_probe_interval(self._node.replica.config)

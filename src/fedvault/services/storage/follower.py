@@ -65,7 +65,11 @@ class LedgerFollower:
         await asyncio.sleep(HEDGE_SECONDS)
 
     async def _fetch_batch(self) -> VerifiedBatch | None:
-        """Return None if the poll should start again. It has then asked a second validator."""
+        """Return None if the poll should start again. It has then asked a second validator.
+
+        A poll continues while a reply arrives, because on a slow link the next one would take as long.
+        """
+        is_receiving_reply = self._ledger.validators.is_receiving_reply
         fetch = partial(self._ledger.fetch_batch, self._replica.header.height + 1, None)
         if not self._has_waiters.is_set():
             async with (
@@ -75,12 +79,16 @@ class LedgerFollower:
                 await asyncio.wait(
                     [task, demand], timeout=LAZY_POLL_SECONDS, return_when=asyncio.FIRST_COMPLETED
                 )
+                while not (task.done() or demand.done()) and is_receiving_reply():
+                    await asyncio.wait(
+                        [task, demand], timeout=HEDGE_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                    )
                 if task.done() or not demand.done():
                     return task.result() if task.done() else None
         async with start_tasks(fetch(HEDGE_SECONDS)) as (task,):
             while True:
                 await asyncio.wait([task], timeout=2 * HEDGE_SECONDS)
-                if task.done() or not self._has_waiters.is_set():
+                if task.done() or not (self._has_waiters.is_set() or is_receiving_reply()):
                     return task.result() if task.done() else None
 
     async def follow_ledger(self) -> None:

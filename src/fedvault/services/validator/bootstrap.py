@@ -21,9 +21,12 @@ from fedvault.formats.requests import GetBlocks
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
 from fedvault.remote.head_cache import BOOTSTRAP_ADVICE
+from fedvault.remote.validators import MIN_REPLY_BYTES_PER_SECOND
 
 STALL_SECONDS = 2.0
 FETCH_TIMEOUT_SECONDS = 5.0
+# A source's first batch. The size doubles after each reply that takes less than FETCH_TIMEOUT_SECONDS.
+FIRST_BATCH_BYTES = 2**16
 WARNING_ATTEMPT_COUNT = 15
 # The next source is asked after this long, because a faulty one can send each block just in time.
 MAX_SOURCE_SECONDS = 30.0
@@ -41,6 +44,38 @@ def _select_address(
         groups.insert(0, unknown)
     index, group_index = divmod(attempt, len(groups))
     return groups[group_index][index % len(groups[group_index])]
+
+
+async def _fetch_batches(
+    replica: Replica,
+    pool: ConnectionPool,
+    endpoint: Endpoint,
+    deadline: float,
+    add_event: Callable[[Event], None],
+) -> None:
+    """Start no request after `deadline`, and raise TimeoutError FETCH_TIMEOUT_SECONDS after it."""
+    ledger, loop, max_bytes = replica.ledger, asyncio.get_running_loop(), FIRST_BATCH_BYTES
+    while (start_time := loop.time()) < deadline:
+        max_bytes = min(max_bytes, MAX_SYNC_BATCH_BYTES)
+        request = GetBlocks(ledger.head.header.height + 1, ledger.verifier.epoch, max_bytes=max_bytes)
+        async with asyncio.timeout_at(deadline + FETCH_TIMEOUT_SECONDS):
+            batch = await pool.call(
+                endpoint,
+                request,
+                BlockBatch | None,
+                timeout=FETCH_TIMEOUT_SECONDS,
+                min_message_rate=MIN_REPLY_BYTES_PER_SECOND,
+            )
+        if not batch:
+            return
+        if loop.time() < start_time + FETCH_TIMEOUT_SECONDS:
+            max_bytes *= 2
+        add_event(BatchFetched(batch))
+        await asyncio.sleep(0.01)
+        has_blocks = ledger.head.header.height >= request.first_height
+        has_epochs = ledger.verifier.epoch > request.epoch
+        if not (ledger.is_catching_up if has_blocks else has_epochs):
+            return
 
 
 async def fetch_blocks_when_stalled(
@@ -69,24 +104,10 @@ async def fetch_blocks_when_stalled(
         address = _select_address(head.config, members, list_addresses(), next(attempts))
         endpoint, deadline = Endpoint(address, ANY_SERVER_KEY), loop.time() + MAX_SOURCE_SECONDS
         for key in reversed(load_keys()):
-            request = GetBlocks(head.header.height + 1, ledger.verifier.epoch, max_bytes=MAX_SYNC_BATCH_BYTES)
             pool = ConnectionPool(key)
             try:
-                with suppress(FedvaultError):
-                    while loop.time() < deadline and (
-                        batch := await pool.call(
-                            endpoint, request, BlockBatch | None, timeout=FETCH_TIMEOUT_SECONDS
-                        )
-                    ):
-                        add_event(BatchFetched(batch))
-                        await asyncio.sleep(0.01)
-                        has_blocks = ledger.head.header.height >= request.first_height
-                        has_epochs = ledger.verifier.epoch > request.epoch
-                        if not (ledger.is_catching_up if has_blocks else has_epochs):
-                            break
-                        request = GetBlocks(
-                            ledger.head.header.height + 1, ledger.verifier.epoch, max_bytes=request.max_bytes
-                        )
+                with suppress(FedvaultError, TimeoutError):
+                    await _fetch_batches(replica, pool, endpoint, deadline, add_event)
                     break
             finally:
                 await pool.close()

@@ -153,6 +153,7 @@ class Validator:
             get_time_ms(),
             settings,
             offline_members,
+            lambda peer: self._server.is_receiving_message(peer),
         )
         self._config = self._logged_config = ledger.head.config
         self._peers = Peers(self.identity.key)
