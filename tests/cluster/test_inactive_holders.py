@@ -9,6 +9,7 @@ from fedvault.formats.requests import GetStatus, Status
 from fedvault.formats.storage_requests import GetNodeReport, NodeReport
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, wait_until
+from tests.support.faulty_rounds import ControlledRound
 from tests.support.storage import (
     call_endpoint,
     call_node,
@@ -112,3 +113,24 @@ def test_copy_on_a_former_holder_is_read_and_restores_the_blob(create_cluster):
     assert cluster.get_client().get_update(1, SENDER, timeout=TIMEOUT).fingerprint == expected
     cluster.start(*holders)
     wait_until(lambda: len(list_shard_copies(cluster, root, holders)) == 2)
+
+
+def test_aggregators_read_an_input_from_a_former_holder(create_cluster):
+    """The shard moves twice, and its last copy is on a node that neither the certificate nor a hint names."""
+    cluster = create_cluster(4, storage_nodes=2, storage={"data_shards": 1, "parity_shards": 1})
+    current, aggregators = ControlledRound(cluster), cluster.list_names("aggregator")
+    cluster.kill(*aggregators)
+    current.submit_updates([SENDER])
+    former_holders = []
+    for _ in range(2):
+        former_holders.append(name := locate_shards(cluster, 1, SENDER)[0])
+        cluster.kill(name)
+        set_node_states(cluster, [name], "lost")
+        wait_for_full_redundancy(cluster)
+    # Without its holders, nobody restores the blob.
+    cluster.wipe(*locate_shards(cluster, 1, SENDER))
+    cluster.start(former_holders[1])
+    current.submit_updates(cluster.members[1:])
+    cluster.start(*aggregators)
+    model = current.auditor.wait_for_model(1, timeout=TIMEOUT)
+    assert SENDER in [item.member for item in model.manifest.inputs]

@@ -175,9 +175,11 @@ class Observer:
         return [name for name in own_names if 2 * counts[name] >= len(answers)] if len(answers) > 1 else None
 
     async def _fetch_baseline(self) -> Baseline:
+        """If a recovery has lost the acknowledged config, every change since the genesis is reported."""
         acknowledgement = read_acknowledgement(self.session.home)
-        config = await self._ledger.get_config(acknowledgement.config_digest)
-        return Baseline(acknowledgement.record_count, config)
+        if config := await self._ledger.find_config(acknowledgement.config_digest):
+            return Baseline(acknowledgement.record_count, config)
+        return Baseline(0, self._ledger.genesis.config)
 
     async def _fetch_remaining_seconds(self, head: Head) -> float | None:
         if head.state.round.phase != "open":

@@ -283,6 +283,22 @@ class LedgerClient:
         )
         return self._remember_config(config)
 
+    async def find_config(self, digest: bytes) -> Config | None:
+        """Return None if a quorum lacks that config, as after a recovery that has lost its block."""
+        lacking: set[Endpoint] = set()
+
+        async def ask_validator(endpoint: Endpoint, _: int) -> list[Config | None] | None:
+            if config := await self.validators.call(endpoint, requests.GetConfig(digest), Config | None):
+                _verify_config(digest, config)
+                return [self._remember_config(config)]
+            lacking.add(endpoint)
+            current = self.validators.endpoints
+            return [None] if len(lacking.intersection(current)) >= compute_quorum(len(current)) else None
+
+        if digest in self._configs:
+            return await self.get_config(digest)
+        return (await self.validators.ask_any(ask_validator, HEDGE_SECONDS))[0]
+
     async def wait_for_head(
         self,
         min_height: int = 0,

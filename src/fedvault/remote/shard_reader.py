@@ -80,7 +80,7 @@ class ShardReader:
     With `fails_early`, it does so once too few sources remain, without waiting for their answers.
     """
 
-    fails_early = False
+    fails_early, uses_spare_sources = False, True
     min_byte_rate: float = MIN_HOLDER_BYTES_PER_SECOND
 
     def __init__(self, transfers: Transfers, consortium_id: bytes) -> None:
@@ -134,7 +134,7 @@ class ShardReader:
 
         def list_candidates(_: Job) -> list[Source]:
             sources = self.list_sources(blob_source)
-            if not blob_source.spare_sources:
+            if not (self.uses_spare_sources and blob_source.spare_sources):
                 return sources
             parts = {source.part for source in sources if source not in errors}
             spares = (source for source in blob_source.spare_sources if source.part not in parts)

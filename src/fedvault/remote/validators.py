@@ -13,7 +13,13 @@ from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, Unav
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import compute_reply_limit
 from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
-from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, ExitRefusalError, find_agreed_exit, is_key_refusal
+from fedvault.ledger.refusals import (
+    UNCONFIRMED_REFUSAL,
+    ExitRefusalError,
+    RefusalCause,
+    find_agreed_exit,
+    is_key_refusal,
+)
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool, UnexpectedServerKeyError
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import cancel_tasks, set_timeout_cause, start_background_task
@@ -46,6 +52,7 @@ class _Refusals:
 
     Raises a refusal once more than f validators of the first or of the current set have sent its code. The
     refusal of a key names no height, so it needs a quorum of validators that are up to date, like a barrier.
+    Only a removal is permanent, so more than f validators that name its proposal suffice.
     """
 
     def __init__(
@@ -78,10 +85,10 @@ class _Refusals:
                 required_count = (
                     compute_quorum(len(members)) if refuses_key else compute_fault_limit(len(members)) + 1
                 )
-                if (
-                    len(names := [name for name in members if self._codes.get(name) == code])
-                    >= required_count
-                ):
+                names = [name for name in members if self._codes.get(name) == code]
+                removals = (text for name in names if RefusalCause.REMOVED in (text := self._messages[name]))
+                agreed_removal = find_agreed_exit(removals, compute_fault_limit(len(members)))
+                if agreed_removal or len(names) >= required_count:
                     raise self._merge_errors(error, names, len(members))
 
     def _merge_errors(

@@ -37,6 +37,17 @@ def test_quorum_refuses_a_key():
         ask_validators([RefusalCause.REMOVED] * 3)
 
 
+def test_more_than_f_validators_prove_a_removal_but_no_suspension():
+    """A removed home cannot learn that the other validators of its config have left too."""
+    removal, suspension = (
+        cause + describe_exit(7, bytes(32)) for cause in (RefusalCause.REMOVED, RefusalCause.SUSPENDED)
+    )
+    for causes in ([suspension] * 2, [removal, suspension], [RefusalCause.UNKNOWN_KEY, removal]):
+        assert ask_validators(causes) == "answer"
+    with pytest.raises(ExitRefusalError, match="its owner is removed"):
+        ask_validators([removal] * 2)
+
+
 def raise_refusals(messages):
     """Return the error of a request that the validators refuse in order, with `messages`."""
 

@@ -41,6 +41,8 @@ class SharedLink(UnmeasuredPool):
         return endpoint in self.faulty or self.received_bytes[endpoint] < self.requested_bytes[endpoint]
 
     async def call(self, endpoint, request, response_type, timeout, min_message_rate=math.inf):
+        if isinstance(request, requests.GetHead):
+            return None
         if len(self.faulty) < self.faulty_count or endpoint in self.faulty:
             self.faulty.add(endpoint)
             await asyncio.Future()

@@ -50,7 +50,7 @@ def test_upload_stays_until_the_validators_confirm_that_it_is_uncertified(tmp_pa
     assert scenario.files.list_trash_keys() == set()
 
 
-@pytest.mark.parametrize(("round_number", "sender"), [(4, SENDER), (3, None), (4, None), (9, None)])
+@pytest.mark.parametrize(("round_number", "sender"), [(4, SENDER), (4, None), (9, None)])
 def test_only_uploads_with_the_erased_fingerprint_are_deleted_at_once(tmp_path, round_number, sender):
     """Round 4 is open. A file without a sender is one that the node found after it had lost its database."""
     scenario = UncertifiedUploads(tmp_path)
@@ -70,6 +70,28 @@ def test_only_uploads_with_the_erased_fingerprint_are_deleted_at_once(tmp_path, 
     assert set(scenario.files.list_keys()) == {*spared, *scenario.certified_keys}
     assert erased_key not in node.database.list_keys_without_entry()
     assert not scenario.files.list_trash_keys()
+
+
+def test_uploads_that_have_returned_from_the_trash_are_deleted(tmp_path):
+    """An adoption restores the trash. The collector keeps such files, because they have no sender."""
+    scenario = UncertifiedUploads(tmp_path)
+    erased_fingerprint, other_fingerprint = scenario.fingerprints
+    erased = [scenario.write_shard(3, SENDER, 0, erased_fingerprint), scenario.write_shard(3, SENDER, 2)]
+    spared = {
+        scenario.write_shard(3, SENDER, 1, other_fingerprint),
+        scenario.write_shard(3, "member-02", 0, erased_fingerprint),
+        scenario.write_shard(3, "member-02", 1),
+        scenario.write_shard(2, SENDER, 1, erased_fingerprint),
+        scenario.write_shard(5, SENDER),
+        *scenario.certified_keys,
+    }
+    assert all(map(scenario.files.move_to_trash, (*erased, *spared)))
+    scenario.files.restore_trash()
+    node = scenario.erase_update()
+    for key in (*erased, *spared):
+        node.database.add_unassigned(key, 1, None, 0)
+    erase_uploads(UploadEraser(node))
+    assert set(scenario.files.list_keys()) == spared
 
 
 def test_upload_with_the_erased_fingerprint_is_deleted_from_the_trash_whatever_its_round(tmp_path):

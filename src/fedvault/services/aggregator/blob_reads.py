@@ -8,7 +8,7 @@ from fedvault.coordination.view import RoundView
 from fedvault.errors import FedvaultError
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.remote.blob_lookup import locate_blob
-from fedvault.remote.shard_reader import BlobSource, get_endpoints
+from fedvault.remote.shard_reader import BlobSource, get_endpoints, list_spare_sources
 from fedvault.runtime.tasks import cancel_tasks, gather_all
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.readers import Peers, create_reader
@@ -30,6 +30,7 @@ async def update_holders(context: AggregatorContext, source: BlobSource) -> None
     header = source.blob.header
     head, entry = await locate_blob(context.ledger, header.round_number, header.member)
     source.holders = get_endpoints(head.config, entry.holders)
+    source.spare_sources = list_spare_sources(head.config, entry)
 
 
 class BlobRead:
@@ -54,7 +55,7 @@ class BlobRead:
             create_reader(context.downloads, context.home.genesis.consortium_id, peers),
         )
         self._calls: dict[int, asyncio.Future[ReadOutcome]] = {}
-        self._state = ReadState(source.holders, source.is_uploading, 0)
+        self._state = ReadState(source.holders, source.spare_sources, source.is_uploading, 0)
 
     @property
     def request_time(self) -> float:
@@ -63,7 +64,9 @@ class BlobRead:
 
     def update_state(self, priority: int) -> None:
         """Call when the priority or the source's holders may have changed."""
-        state = ReadState(self._source.holders, self._source.is_uploading, priority)
+        state = ReadState(
+            self._source.holders, self._source.spare_sources, self._source.is_uploading, priority
+        )
         if state != self._state:
             self._state, self._reader.priority = state, priority
             for worker_index, call in self._calls.items():

@@ -67,7 +67,7 @@ class InputReader:
     def set_holders(self, statement: Statement, holders: Sequence[int | None], *, is_uploading: bool) -> None:
         update = self._updates.setdefault(statement, _Update(BlobSource(statement.blob, ())))
         update.source.holders = get_endpoints(self._context.ledger.head.config, holders)
-        update.source.is_uploading = is_uploading
+        update.source.is_uploading, update.source.spare_sources = is_uploading, ()
         for batch in update.batches.values():
             batch.update_read()
         self._context.downloads.request_poll()

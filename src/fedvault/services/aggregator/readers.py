@@ -70,7 +70,7 @@ class PeerReader(AttemptReader):
 
     # An exclusion waits for this reader, so a lying peer must not extend its timeouts.
     min_byte_rate = math.inf
-    reads_single_stripes = True
+    reads_single_stripes, uses_spare_sources = True, False
 
     def __init__(self, transfers: Transfers, consortium_id: bytes, peers: Peers) -> None:
         super().__init__(transfers, consortium_id)

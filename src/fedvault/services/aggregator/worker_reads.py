@@ -25,6 +25,7 @@ from fedvault.services.aggregator.workspace import UpdateKey, Workspace
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable, select_stripe
 from fedvault.transfers.peer_health import PeerHealth
+from fedvault.transfers.scheduler import Source
 
 MAX_UNREPORTED_OBSERVATIONS = 1024
 
@@ -43,6 +44,7 @@ class ReadState(NamedTuple):
     """What can change during a read."""
 
     holders: Sequence[Endpoint | None]
+    spare_sources: Sequence[Source]
     is_uploading: bool
     priority: int
 
@@ -139,7 +141,7 @@ class ReadingWorkspace(Workspace):
     def set_read_state(self, read_id: int, state: ReadState) -> None:
         if read_id in self._reads:
             reader, source = self._reads[read_id]
-            source.holders, source.is_uploading, reader.priority = state
+            source.holders, source.spare_sources, source.is_uploading, reader.priority = state
             self._worker.downloads.request_poll()
 
     def set_table(self, read_id: int, table: VerifiedTable) -> None:

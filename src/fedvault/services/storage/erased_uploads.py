@@ -3,7 +3,8 @@
 An interrupted submission of an erased update leaves such a blob, with another shard root. A file whose header
 has the erased fingerprint is deleted at once, because the ledger never certifies that fingerprint again. Not
 every file has a fingerprint, so a node also erases from its trash every uncertified upload of that member and
-task, up to the erasure's round.
+task, up to the erasure's round. That also applies to a file without a fingerprint outside the trash, because
+the collector keeps one that it has found on the disk.
 """
 
 import asyncio
@@ -42,8 +43,14 @@ class UploadEraser:
         )
         return entry is None or entry.blob != blob
 
+    def _has_round_ended(self, key: ShardKey) -> bool:
+        return key.round_number < self._node.replica.get_round_number(key.task)
+
+    def _precedes_erasure(self, key: ShardKey, blob: Blob) -> bool:
+        return key.round_number <= self._node.replica.erasure_rounds.get((key.task, blob.header.member), -1)
+
     async def _find_erased_upload(self, key: ShardKey, *, is_in_trash: bool = False) -> Blob | None:
-        """Return the blob of the file `key` if it is uncertified, and has an erased fingerprint."""
+        """Return the blob of the file `key` if it is uncertified, and may have an erased fingerprint."""
         node = self._node
         try:
             consortium_id, blob = await asyncio.to_thread(
@@ -54,7 +61,10 @@ class UploadEraser:
             )
         except DamagedShardError:
             return None
-        is_erased = (blob.header.member, fingerprint) in node.replica.erased_fingerprints
+        if fingerprint is None:
+            is_erased = self._precedes_erasure(key, blob) and self._has_round_ended(key)
+        else:
+            is_erased = (blob.header.member, fingerprint) in node.replica.erased_fingerprints
         return (
             blob
             if is_erased and consortium_id == node.consortium_id and await self._is_uncertified(blob)
@@ -64,14 +74,13 @@ class UploadEraser:
     async def _is_covered(self, key: ShardKey) -> bool:
         if await self._find_erased_upload(key, is_in_trash=True):
             return True
-        node, replica = self._node, self._node.replica
         try:
-            _, blob = await asyncio.to_thread(node.files.read_metadata, key, is_in_trash=True)
+            _, blob = await asyncio.to_thread(self._node.files.read_metadata, key, is_in_trash=True)
         except DamagedShardError:
             return False
-        if key.round_number > replica.erasure_rounds.get((key.task, blob.header.member), -1):
+        if not self._precedes_erasure(key, blob):
             return False
-        if key.round_number >= replica.get_round_number(key.task):
+        if not self._has_round_ended(key):
             raise UnavailableError(f"this node has not seen the round of {key.file_name} end")
         return await self._is_uncertified(blob)
 
@@ -86,13 +95,14 @@ class UploadEraser:
         for key in keys - self._checked_keys:
             if key in node.incoming:
                 continue
+            has_round_ended = self._has_round_ended(key)
             try:
                 if blob := await self._find_erased_upload(key):
                     await asyncio.to_thread(node.files.erase_file, key)
                     node.cache.evict_shard(blob, key.shard_index)
                     node.database.delete_unassigned(key)
                     logger.info("erased the uncertified %s", key.file_name)
-                elif node.files.get_size(key) is not None:
+                elif has_round_ended and node.files.get_size(key) is not None:
                     self._checked_keys.add(key)
             except (FedvaultError, OSError) as error:
                 failure = error
