@@ -4,12 +4,14 @@ from collections import Counter
 
 import pytest
 
-from fedvault.errors import RefusedError
+from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.requests import GetStatus, Status
 from fedvault.formats.storage_requests import GetNodeReport, NodeReport
+from fedvault.services.storage.shard_files import ShardFiles
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.faulty_rounds import ControlledRound
+from tests.support.faulty_servers import start_faulty, wrap_method
 from tests.support.storage import (
     call_endpoint,
     call_node,
@@ -115,6 +117,16 @@ def test_copy_on_a_former_holder_is_read_and_restores_the_blob(create_cluster):
     wait_until(lambda: len(list_shard_copies(cluster, root, holders)) == 2)
 
 
+def refuse_shards_of_sender():
+    """The node cannot restore its shard of SENDER's update."""
+
+    @wrap_method(ShardFiles, "write")
+    def write(original, files, image, generation):
+        if image.blob.header.member == SENDER:
+            raise UnavailableError("the shard is refused")
+        return original(files, image, generation)
+
+
 def test_aggregators_read_an_input_from_a_former_holder(create_cluster):
     """The shard moves twice, and its last copy is on a node that neither the certificate nor a hint names."""
     cluster = create_cluster(4, storage_nodes=2, storage={"data_shards": 1, "parity_shards": 1})
@@ -127,10 +139,13 @@ def test_aggregators_read_an_input_from_a_former_holder(create_cluster):
         cluster.kill(name)
         set_node_states(cluster, [name], "lost")
         wait_for_full_redundancy(cluster)
-    # Without its holders, nobody restores the blob.
-    cluster.wipe(*locate_shards(cluster, 1, SENDER))
-    cluster.start(former_holders[1])
     current.submit_updates(cluster.members[1:])
+    # The holders keep their other shards, which may be all of the parent's.
+    cluster.kill(*(holders := locate_shards(cluster, 1, SENDER)))
+    for path in list_shard_copies(cluster, get_shard_root(cluster, 1, SENDER), holders):
+        path.unlink()
+    start_faulty(cluster, refuse_shards_of_sender, holders)
+    cluster.start(former_holders[1])
     cluster.start(*aggregators)
     model = current.auditor.wait_for_model(1, timeout=TIMEOUT)
     assert SENDER in [item.member for item in model.manifest.inputs]
