@@ -648,3 +648,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1305](1305-an-upload-rejected-restarted-nodes.md) | An upload rejected every node that restarted during it | Holds |
 | [1306](1306-a-failed-commit-looked-like-damage.md) | A failed commit looked like a damaged database | Holds |
 | [1307](1307-a-fault-that-hit-the-cache.md) | A test's fault hit the cache instead of the shard | Holds |
+| [1360](1360-large-replies-on-a-slow-link.md) | An emptied storage node never caught up on a slow link | Holds |
+| [1361](1361-aggregators-and-spare-copies.md) | Aggregators did not read spare copies | Holds |
+| [1362](1362-erasure-after-a-restored-trash.md) | An interrupted upload escaped an erasure after its return from the trash | Holds |
+| [1363](1363-lost-acknowledged-config.md) | Nothing could be acknowledged after the loss of the acknowledged config | Holds |
+| [1364](1364-removal-without-a-quorum.md) | A removed home timed out instead of being refused | Holds |
