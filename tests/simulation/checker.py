@@ -19,6 +19,7 @@ from fedvault.formats.round_records import (
 from fedvault.ledger.proofs import Verifier
 from fedvault.ledger.prover import create_anchor
 from fedvault.ledger.restarts import RANDOM_NONCE_BYTES
+from tests.simulation.ledger_limits import LimitChecker
 
 
 def count_tolerated_faults(validator_count):
@@ -48,7 +49,7 @@ class Checker:
         self._placements = {}
         # By node id: the ledger index of its latest empty start.
         self._empty_start_indexes = {}
-        self.certified = defaultdict(dict)
+        self.certified, self.limits = defaultdict(dict), LimitChecker(simulation.scenario.limits)
         self.revoked, self.input_sets = set(), {}
         # By task: when its latest model committed.
         self._opened_ms = defaultdict(int)
@@ -117,6 +118,7 @@ class Checker:
             parent = self.head
             for record in snapshot.block.records:
                 self._check_record(record, parent, snapshot)
+                self.limits.check_record(record, len(self.records), snapshot)
                 self.records.append(record)
             self.chain.append(snapshot)
             if snapshot.config.digest != parent.config.digest:

@@ -9,9 +9,14 @@ from fedvault.ledger.placement import rank_nodes
 from fedvault.ledger.repair import select_new_holder
 from tests.simulation.workload import RETRY_INTERVAL_MS
 from tests.support import governance, repair
+from tests.support.consortium import create_digest
+from tests.unit.ledger.support import sign_as_compared
 
 POLL_INTERVAL_MS = 50
 INVALID_POLL_COUNT = 20
+RESTART_COUNT_PER_NODE = 16
+FORCED_MOVE_COUNT = 8
+TWIN_TASKS = ("left", "right")
 
 
 class Maintainer:
@@ -29,6 +34,9 @@ class Maintainer:
             "repair": self._repair_node,
             "empty_start": self._replace_disks,
             "early_reinstatement": self._reinstate_early,
+            "restart_loop": self._restart_nodes,
+            "forced_moves": self._force_moves,
+            "shared_parent": self._submit_on_shared_parent,
         }[maintenance.action](name)
         self.task_count += 1
         self._poll_task(task, name, {})
@@ -63,13 +71,13 @@ class Maintainer:
 
     def _execute_proposal(self, name):
         """The proposal and its approvals exceed the background budget of a block with a round's records."""
-        checker, weights = (
-            self.checker,
-            [SetWeight(name, self._get_member(name).weight)] * (MAX_CHANGE_COUNT - 1),
-        )
-        record = governance.create_proposal(
-            self.consortium, checker.head, *weights, RotateGroupKey("updates"), proposer=name
-        )
+        weights = [SetWeight(name, self._get_member(name).weight)] * (MAX_CHANGE_COUNT - 1)
+        yield from self._commit_changes(name, *weights, RotateGroupKey("updates"))
+        yield from self._wait_for_generation("updates")
+
+    def _commit_changes(self, name, *changes):
+        checker = self.checker
+        record = governance.create_proposal(self.consortium, checker.head, *changes, proposer=name)
         while record not in checker.records:
             yield [record]
         digest = record.proposal.compute_digest()
@@ -81,15 +89,20 @@ class Maintainer:
                 for approver in approvers[: config.governance_threshold]
                 if approver not in entry.approvers
             ]
-        yield from self._wait_for_generation("updates")
+
+    def _set_node_state(self, node_id, state):
+        while self.checker.head.config.nodes[node_id].state != state:
+            yield [repair.create_state_record(self.consortium, self.checker.head, node_id, state)]
+
+    def _find_current_ledger(self):
+        ledgers = (node.replica.ledger for node in self.simulation.nodes if node.replica)
+        return next((item for item in ledgers if item.head.digest == self.checker.head.digest), None)
 
     def _repair_node(self, name):
         node_id = self._get_member(name).storage_nodes[0].node_id
-        while self.checker.head.config.nodes[node_id].state != "lost":
-            yield [repair.create_state_record(self.consortium, self.checker.head, node_id, "lost")]
+        yield from self._set_node_state(node_id, "lost")
         while True:
-            ledgers = (node.replica.ledger for node in self.simulation.nodes if node.replica)
-            ledger = next((item for item in ledgers if item.head.digest == self.checker.head.digest), None)
+            ledger = self._find_current_ledger()
             records = list(self._create_relocations(ledger, node_id)) if ledger else []
             if ledger and not records:
                 return
@@ -101,6 +114,79 @@ class Maintainer:
             record = repair.create_empty_start_record(self.consortium, self.checker.head, node.node_id)
             while record not in self.checker.records:
                 yield [record]
+
+    def _restart_nodes(self, name):
+        """The nodes restart as fast as the ledger commits, and more often than their budgets' capacity."""
+        while records := [
+            repair.create_empty_start_record(self.consortium, self.checker.head, node.node_id)
+            for node in self._get_member(name).storage_nodes
+            if node.empty_start_count < RESTART_COUNT_PER_NODE
+        ]:
+            yield records
+
+    def _read_first_model(self):
+        """Return the BlobEntry of model 0, once it is certified and a running validator has the head."""
+        while not (
+            (ledger := self._find_current_ledger()) and (entry := repair.get_entry(ledger, 0, MODEL_MEMBER))
+        ):
+            yield []
+        return entry
+
+    def _force_moves(self, name):
+        """Only one member has a slot for shard 0 of model 0, and its two nodes fail in turn."""
+        consortium, checker = self.consortium, self.checker
+        entry = yield from self._read_first_model()
+        owners = checker.head.config.node_owners
+        holder_names = [owners[node_id].name for node_id in entry.holders]
+        for node_id, owner in owners.items():
+            if owner.name not in holder_names:
+                yield from self._set_node_state(node_id, "lost")
+        for _ in range(FORCED_MOVE_COUNT):
+            source = entry.holders[0]
+            (target,) = {node.node_id for node in owners[source].storage_nodes} - {source}
+            yield from self._set_node_state(target, "active")
+            yield from self._set_node_state(source, "lost")
+            while (entry := (yield from self._read_first_model())).holders[0] == source:
+                move = repair.create_move(consortium, checker.head, entry, 0, target)
+                yield [repair.create_relocation_record(consortium, checker.head, entry, move)]
+
+    def _list_twin_heads(self):
+        return list(map(self.checker.head.for_task, TWIN_TASKS))
+
+    def _submit_on_shared_parent(self, name):
+        """Two tasks have the same model 0, and each member submits to both at once, from two homes."""
+        consortium, fingerprint = self.consortium, create_digest("twin")
+        for task in TWIN_TASKS:
+            change = governance.build_task_creation(self.checker.head, task, model_fingerprint=fingerprint)
+            yield from self._commit_changes(name, change)
+        while heads := [head for head in self._list_twin_heads() if not head.state.round.number]:
+            yield [record for head in heads for record in self._create_task_start(head, fingerprint)]
+        while heads := [head for head in self._list_twin_heads() if head.state.round.phase == "open"]:
+            records = []
+            for head in heads:
+                records += self._create_due_generations(head)
+                for member in head.round_config.trainers:
+                    self.simulation.workload.submitters[head.state.round.round_id].add(member)
+                    if not head.state.round.find_update(member):
+                        update = consortium.create_update(head, member)
+                        _, index = self.checker.limits.parent_uses.get((fingerprint, member), (None, 0))
+                        # The first request precedes the other task's certificate, if that exists.
+                        records += (
+                            sign_as_compared(consortium, update, item)
+                            for item in sorted({max(index - 1, 0), index})
+                        )
+            yield records
+
+    def _create_due_generations(self, head):
+        keys = (key for key in head.config.group_keys if key.needs_rotation)
+        return [self.consortium.create_key_generation(head, key.group) for key in keys]
+
+    def _create_task_start(self, head, fingerprint):
+        if generations := self._create_due_generations(head):
+            return generations
+        manifest = self.consortium.create_manifest(head)
+        manifest = replace(manifest, model=replace(manifest.model, fingerprint=fingerprint))
+        return self.consortium.create_ending_records(head, manifest)[:1]
 
     def _create_early_record(self, node_id, tag):
         consortium, head = self.consortium, self.checker.head

@@ -16,7 +16,7 @@ The simulation differs from a real validator in these ways:
   fetch. A change to those rules needs the same change in network.py, node.py or bootstrap.py.
 - The workload has no exclusion or rollback records, and no honest shared secret. Key generations have
   placeholder ciphertexts. test_postponement.py postpones every background record like a relocation, and
-  test_node_records.py adds empty starts, node losses and reinstatements.
+  test_node_records.py and test_ledger_limits.py add starts, losses and reinstatements of nodes.
 """
 
 import heapq

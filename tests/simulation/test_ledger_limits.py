@@ -1,0 +1,94 @@
+"""The budgets of starts, the limit of moves, and compared requests, under generated faults."""
+
+from dataclasses import replace
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace as replace_fields
+
+from fedvault.formats.statements import ComparedRequest
+from fedvault.ledger import copies, repair
+from fedvault.ledger.budgets import Budget
+from tests.simulation.ledger_limits import MOVE_LIMIT, PERIODS_PER_MOVE, RESERVED_STARTS, SHARED_STARTS
+from tests.simulation.scenario import Maintenance, Scenario, ValidatorChange, generate_scenario
+from tests.simulation.simulation import Simulation, use_hash_signatures
+
+# The nodes' restarts and the forced moves exceed these limits, and have to wait for later periods.
+LIMITS = {
+    SHARED_STARTS: Budget("shared", capacity=10, refill=1),
+    RESERVED_STARTS: Budget("reserved", capacity=4, refill=1, refill_periods=72),
+    MOVE_LIMIT: 5,
+    PERIODS_PER_MOVE: 6,
+}
+
+
+def run_action(action, scenario, seed):
+    """A removal could leave too few members for a blob or a task, and an admission would add a slot."""
+    faults = [
+        item for item in scenario.faults if not isinstance(item, ValidatorChange) or item.action == "rotate"
+    ]
+    faults.append(Maintenance(scenario.fault_duration_ms // 2, action))
+    scenario = replace(scenario, faults=tuple(faults), limits=scenario.limits | LIMITS)
+    with use_hash_signatures():
+        return Simulation(scenario, seed).run()
+
+
+@pytest.mark.parametrize("action", ["restart_loop", "forced_moves", "shared_parent"])
+@pytest.mark.parametrize("seed", range(12))
+def test_limits_hold_and_only_delay_records_during_faults(action, seed):
+    run_action(action, generate_scenario(4, seed), seed)
+
+
+def find_exhausted_at(period, find_exhausted_members=repair.find_exhausted_members):
+    return lambda config, entry, _: find_exhausted_members(config, entry, period)
+
+
+def record_any_index(tables, config, signed, ledger_index, record_parent_use=copies.record_parent_use):
+    if isinstance(signed, ComparedRequest):
+        signed = replace_fields(signed, compared_index=ledger_index)
+    record_parent_use(tables, config, signed, ledger_index)
+
+
+def override_balance(name, balance, get_balance=Budget.get_balance):
+    return lambda budget, *arguments: balance if budget.name == name else get_balance(budget, *arguments)
+
+
+NO_PROGRESS = "no progress: a key rotation, proposal or repair"
+DISABLED_RULES = {
+    "shared_starts_never_run_out": (
+        "restart_loop",
+        "too many starts",
+        (Budget, "get_balance", override_balance("shared", 1)),
+    ),
+    "reserved_starts_never_run_out": (
+        "restart_loop",
+        "too many starts",
+        (Budget, "get_balance", override_balance("reserved", 1)),
+    ),
+    "no_shared_starts": ("restart_loop", NO_PROGRESS, (Budget, "get_balance", override_balance("shared", 0))),
+    "move_limit_is_fixed": (
+        "forced_moves",
+        NO_PROGRESS,
+        (repair, "find_exhausted_members", find_exhausted_at(0)),
+    ),
+    "move_limit_rises_early": (
+        "forced_moves",
+        "too many moves",
+        (repair, "find_exhausted_members", find_exhausted_at(2**20)),
+    ),
+    "any_compared_index_passes": (
+        "shared_parent",
+        "uncompared update",
+        (copies, "record_parent_use", record_any_index),
+    ),
+    "no_compared_index_passes": ("shared_parent", NO_PROGRESS, (copies, "ComparedRequest", type(None))),
+}
+
+
+@pytest.mark.parametrize("name", DISABLED_RULES)
+def test_disabled_rule_is_caught(name):
+    action, expected, patch = DISABLED_RULES[name]
+    scenario = Scenario(4, 1000, progress_timeout_ms=30_000)
+    with mock.patch.object(*patch), pytest.raises(AssertionError, match=expected):
+        run_action(action, scenario, 0)
+    run_action(action, scenario, 0)
