@@ -1,23 +1,35 @@
 """Bounds on the requests and bytes of a burst, for each update. `pytest -s` prints the measured figures.
 
-Load adds polls, probes and hedged reads, and removes none, so each figure is the least of several rounds.
+The timers that call validators are disabled, and tests/unit/client/test_timed_requests.py bounds them. Load
+still adds hedged transfers, and polls for at most one block per record, so each figure is the least of
+several rounds.
 """
 
 from contextlib import contextmanager
+from functools import partialmethod
+from unittest import mock
 
 import pytest
 
 from fedvault import Client
 from fedvault.founding.settings import ConsortiumSettings, MemberSettings
+from fedvault.local_cluster import control
+from fedvault.local_cluster.bench import observers
 from fedvault.local_cluster.bench.member import MemberGroup
+from fedvault.local_cluster.bench.runner import Benchmark
 from fedvault.local_cluster.bench.scenario import run_benchmark_cluster
+from fedvault.remote import validators
+from fedvault.remote.ledger_client import LedgerClient
+from fedvault.services.storage import freshness
 from tests.cluster.harness import TIMEOUT, write_small_layout
+from tests.support.faulty_servers import spawn_faulty, wrap_method
 
 ROUND_COUNT = 3
+LONG_DELAY_SECONDS = 3600.0
 # By member count. Bytes are multiples of the update's 4 MB.
 BOUNDS = {
     7: {
-        "validator requests": 100,
+        "validator requests": 85,
         "storage requests": 200,
         "aggregator requests": 70,
         "member sent_bytes": 2.2,
@@ -26,7 +38,7 @@ BOUNDS = {
         "aggregator received_bytes": 4.0,
     },
     14: {
-        "validator requests": 200,
+        "validator requests": 160,
         "storage requests": 400,
         "aggregator requests": 140,
         "member sent_bytes": 2.0,
@@ -39,7 +51,37 @@ BOUNDS = {
 UNBOUNDED_REQUESTS = {"Envelope"}
 
 
-class WastefulMemberGroup(MemberGroup):
+def disable_timed_requests():
+    """Disable this process's hedged calls to validators, its lag checks and its renewals of read barriers."""
+    validators.MIN_REPLY_HEDGE_SECONDS = validators.MAX_REPLY_HEDGE_SECONDS = LONG_DELAY_SECONDS
+    validators.ROTATION_SECONDS = freshness.RENEWAL_SECONDS = freshness.MAX_BARRIER_AGE_SECONDS = (
+        LONG_DELAY_SECONDS
+    )
+
+    @wrap_method(validators.ValidatorPool, "ask_any")
+    def ask_without_hedge(original, pool, attempt, hedge_seconds, *arguments, **options):
+        return original(pool, attempt, validators.LONG_POLL_MS / 1000, *arguments, **options)
+
+    # A node would keep the result of a barrier that timed out.
+    @wrap_method(LedgerClient, "find_confirmed_head")
+    def find_without_timeout(original, ledger, *arguments):
+        return original(ledger, LONG_DELAY_SECONDS)
+
+
+def start_without_timed_requests(cluster, start_processes=control.start_processes, **options):
+    for role in ("storage", "aggregator"):
+        names = [process.name for process in cluster.select_processes() if process.role == role]
+        spawn_faulty(cluster, disable_timed_requests, names, ())
+    return start_processes(cluster, **options)
+
+
+class UntimedMemberGroup(MemberGroup):
+    def __init__(self, locations, timeout):
+        disable_timed_requests()
+        super().__init__(locations, timeout)
+
+
+class WastefulMemberGroup(UntimedMemberGroup):
     """The planted regression: members poll the ledger, and download their update again."""
 
     def __init__(self, locations, timeout):
@@ -56,12 +98,18 @@ class WastefulMemberGroup(MemberGroup):
 
 
 @contextmanager
-def start_benchmark(directory, member_count):
+def start_benchmark(directory, member_count, create_group=UntimedMemberGroup):
     members = tuple(MemberSettings(f"member-{index:02}", storage_nodes=2) for index in range(member_count))
     layout = write_small_layout(directory, 2**17)
-    with run_benchmark_cluster(
-        ConsortiumSettings(members), layout, directory / "cluster", ROUND_COUNT, TIMEOUT
-    ) as benchmark:
+    with (
+        mock.patch.object(control, "start_processes", start_without_timed_requests),
+        # The benchmark's own observer then reads the ledger only after each round.
+        mock.patch.object(observers, "POLL_INTERVAL_SECONDS", LONG_DELAY_SECONDS),
+        mock.patch.object(Benchmark, "start_members", partialmethod(Benchmark.start_members, create_group)),
+        run_benchmark_cluster(
+            ConsortiumSettings(members), layout, directory / "cluster", ROUND_COUNT, TIMEOUT
+        ) as benchmark,
+    ):
         yield benchmark
 
 
@@ -94,6 +142,5 @@ def test_requests_and_bytes_for_each_update_are_bounded(tmp_path, member_count):
 
 
 def test_planted_polls_and_downloads_exceed_the_bounds(tmp_path):
-    with start_benchmark(tmp_path, min(BOUNDS)) as benchmark:
-        benchmark.start_members(WastefulMemberGroup)
+    with start_benchmark(tmp_path, min(BOUNDS), WastefulMemberGroup) as benchmark:
         assert find_excess_costs(benchmark).keys() >= {"validator requests", "member received_bytes"}
