@@ -150,14 +150,14 @@ def test_erasure_reaches_an_upload_of_the_open_round_also_on_nodes_that_have_los
     first.submit_updates([SENDER])
     execute_proposal(cluster, "--rollback", first.parent.round_number)
 
-    def list_uploads():
-        paths = (path for name in names for path in cluster.get_data_directory(name).rglob("*.shard"))
-        return {path for path in paths if path.name.startswith(f"{first.number + 1}-")}
+    def upload_update(member):
+        """Return the shard root, since a hedged upload can add a file after the submission has ended."""
+        record = submit_until_reserved(cluster, member, first.updates[member], None, first.parent)
+        return record.signed.statement.blob.shard_root.hex()
 
-    submit_until_reserved(cluster, "member-02", first.updates["member-02"], None, first.parent)
-    other_uploads = list_uploads()
-    submit_until_reserved(cluster, SENDER, first.updates[SENDER], None, first.parent)
-    erased_uploads = list_uploads() - other_uploads
+    other_root, erased_root = map(upload_update, ("member-02", SENDER))
+    other_uploads, erased_uploads = (list_shard_copies(cluster, root) for root in (other_root, erased_root))
+    assert len(other_uploads) >= cluster.genesis.config.storage.code.shard_count
     assert len(erased_uploads) >= cluster.genesis.config.storage.code.shard_count
     holders = [
         name
@@ -172,6 +172,9 @@ def test_erasure_reaches_an_upload_of_the_open_round_also_on_nodes_that_have_los
 
     execute_proposal(cluster, "--erase", first.number, SENDER)
     wait_until(lambda: not any(path.exists() for path in erased_uploads))
-    assert {path.name for path in erased_uploads}.isdisjoint(path.name for path in list_uploads())
+    assert not {path.name for path in erased_uploads} & {
+        path.name for path in list_shard_copies(cluster, erased_root)
+    }
+    wait_until(lambda: not list_shard_copies(cluster, erased_root))
     assert all(path.exists() for path in other_uploads)
     assert read_head(cluster).state.round.number == first.number + 1

@@ -5,9 +5,12 @@ import pytest
 from tests.cluster.governance_support import read_head
 
 
-@pytest.mark.parametrize(("option", "state"), [("--suspend", "suspended"), ("--remove", "removed")])
-def test_last_approval_of_a_members_own_suspension_succeeds(create_cluster, option, state):
-    cluster = create_cluster(5, storage_nodes=1, storage={"data_shards": 1, "parity_shards": 1})
+@pytest.mark.parametrize(
+    ("member_count", "option", "state"),
+    [(4, "--suspend", "suspended"), (5, "--suspend", "suspended"), (5, "--remove", "removed")],
+)
+def test_last_approval_of_a_members_own_suspension_succeeds(create_cluster, member_count, option, state):
+    cluster = create_cluster(member_count, storage_nodes=1, storage={"data_shards": 1, "parity_shards": 1})
     options = option, "member-03", "--accept-risks", "--reason", "test"
     number = cluster.run_cli("governance", "propose", *options, home="member-00")["number"]
     for name in ("member-01", "member-02")[: read_head(cluster).config.governance_threshold - 2]:

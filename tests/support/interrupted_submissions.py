@@ -12,10 +12,14 @@ class CrashError(Exception):
 
 
 def submit_until_reserved(cluster, member, update, round_number=1, parent=None):
-    """Fail to submit `update`, after its upload and after a quorum has reserved the round for it."""
+    """Fail to submit `update`, after its upload and after a quorum has reserved the round for it.
+
+    Return the record that was not submitted.
+    """
     client = cluster.get_client(member)
     with (
-        mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError),
+        mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError) as submit_record,
         pytest.raises(CrashError),
     ):
         client.submit_update(update, round_number, parent=parent, timeout=TIMEOUT)
+    return submit_record.call_args.args[0]

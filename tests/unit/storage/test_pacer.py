@@ -172,9 +172,11 @@ def test_only_the_median_link_lengthens_the_timeout_for_a_peers_repair(node, slo
     assert node.pacer.compute_peer_timeout("repair", UPDATE_BYTES) == pytest.approx(expected)
 
 
-def test_rate_follows_the_declared_link(node):
+@pytest.mark.parametrize(("link_mbit", "expected_count"), [(100, 16), (250, 40)])
+def test_rate_follows_the_declared_link(node, link_mbit, expected_count):
+    """Each of two nodes gets 8% of its half of the link, until the credit ends after 40 s."""
     config = node.replica.config
-    members = tuple(replace(member, link_mbit=100) for member in config.members)
+    members = tuple(replace(member, link_mbit=link_mbit) for member in config.members)
     node.replica.config = replace(config, members=members)
     counts = count_steps(node, ["repair"], 40, partial(node.pacer.record_round_traffic, UPDATE_BYTES))
-    assert counts["repair"] == pytest.approx(40 * SHARES["repair"] * NODE_RATE / 10 / STEP_BYTES, abs=1)
+    assert counts["repair"] == pytest.approx(expected_count, abs=1)

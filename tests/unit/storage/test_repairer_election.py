@@ -2,8 +2,11 @@
 
 import pytest
 
-from fedvault.services.storage.repairer_election import MAX_TERM_SECONDS, TAKEOVER_SECONDS, order_repairers
+from fedvault.services.storage.repairer_election import order_repairers
 from tests.support.repair_election import ENTRY, FAULTY_NODE, LOST_NODE, STEP_SECONDS, Holder
+
+# The timeouts of docs/limits.md. An import of the product's constants would accept any value.
+TAKEOVER_SECONDS, MAX_TERM_SECONDS = 45, 7200
 
 
 @pytest.fixture
