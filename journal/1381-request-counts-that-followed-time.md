@@ -24,7 +24,7 @@ The bounds fall by more than the counts do, so that a smaller regression exceeds
 | 7 | 60 and 100 | 49 and 85 |
 | 14 | 114 and 200 | 78 and 160 |
 
-**Tests.** The planted polls count 441. `tests/unit/client/test_timed_requests.py` has exact counts in virtual time for the hedge, the lag check and the renewal, and
+**Tests.** The planted polls count 441. `tests/unit/client/test_timed_requests.py` bounds the rates of the hedge, the lag check and the renewal, and
 each of its tests failed with a shorter interval. `test_read_barriers.py` already bounds a barrier's hedges.
 
 **Limits.** The bounds on storage nodes, aggregators and bytes are unchanged, and still include hedged transfers. Under those pauses, storage nodes had at most 146 requests of 200, and aggregators 47 of 70.

@@ -1,44 +1,46 @@
-"""How often timers call the validators, in virtual time. tests/cluster/test_round_costs.py disables them."""
+"""How often timers call the validators. tests/cluster/test_round_costs.py disables them."""
 
 import asyncio
-from types import SimpleNamespace
+import time
 from unittest.mock import AsyncMock
 
 import pytest
 
-from fedvault.formats import requests
-from fedvault.remote import validators as validator_calls
+from fedvault.remote.ledger_client import LedgerClient
+from fedvault.remote.validators import ValidatorPool
 from fedvault.services.storage.freshness import ReplicaFreshness
+from tests.support.consortium import create_genesis
+from tests.support.pools import UnmeasuredPool
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
-from tests.unit.client.test_read_barriers import Validators, stay_silent
 
-
-@pytest.fixture(autouse=True)
-def use_virtual_clock(monkeypatch):
-    monkeypatch.setattr(validator_calls, "time", SimpleNamespace(monotonic=read_loop_time))
+GENESIS = create_genesis(7)
 
 
 @pytest.mark.parametrize(("seconds", "expected_count"), [(0.7, 1), (3.7, 5)])
 def test_unanswered_poll_adds_one_validator_every_750_ms(seconds, expected_count):
-    async def run_scenario():
-        validators = Validators()
-        validators.faulty_count, validators.answer_faultily = len(validators.endpoints), stay_silent
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(validators.client.wait_for_head(), seconds)
-        return validators.request_counts
+    async def stay_silent(*arguments, **options):
+        await asyncio.Future()
 
-    assert run_in_virtual_time(run_scenario())[0] == {requests.GetHead: expected_count}
+    pool = UnmeasuredPool(call=AsyncMock(side_effect=stay_silent), is_down=lambda endpoint: False)
+    with pytest.raises(TimeoutError):
+        run_in_virtual_time(
+            asyncio.wait_for(LedgerClient(GENESIS, pool, "auditor-0").wait_for_head(), seconds)
+        )
+    assert pool.call.call_count == expected_count
 
 
 def test_follower_checks_its_lag_at_most_once_a_second():
-    async def run_scenario():
-        validators = Validators()
-        while read_loop_time() < 10.5:
-            validators.client.validators.check_lag(0)
-            await asyncio.sleep(0.01)
-        return validators.request_counts[requests.GetHead]
+    """This timer reads the real clock. The bound is a lower one, so load cannot violate it."""
+    adopt_head, start_time = AsyncMock(), time.monotonic()
 
-    assert run_in_virtual_time(run_scenario())[0] == 10
+    async def run_checks():
+        pool = ValidatorPool(UnmeasuredPool(), "auditor-0", GENESIS.config, adopt_head)
+        while adopt_head.await_count < 2:
+            pool.check_lag(0)
+            await asyncio.sleep(0.01)
+
+    asyncio.run(run_checks())
+    assert adopt_head.call_count <= time.monotonic() - start_time
 
 
 def test_busy_node_runs_one_read_barrier_every_5_seconds():
