@@ -653,3 +653,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1362](1362-erasure-after-a-restored-trash.md) | An interrupted upload escaped an erasure after its return from the trash | Holds |
 | [1363](1363-lost-acknowledged-config.md) | Nothing could be acknowledged after the loss of the acknowledged config | Holds |
 | [1364](1364-removal-without-a-quorum.md) | A removed home timed out instead of being refused | Holds |
+| [1380](1380-second-reading-after-1070.md) | A second reading of the tests after 1070 | Holds |
+| [1381](1381-request-counts-that-followed-time.md) | The bound on validator requests depended on a round's duration | Holds |
