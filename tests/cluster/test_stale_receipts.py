@@ -97,6 +97,39 @@ def test_sender_that_dies_after_the_commit_leaves_a_readable_update(cluster):
     assert_readable(cluster, update)
 
 
+def test_holders_that_restart_before_the_commit_get_only_a_damaged_shard_again(cluster):
+    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
+    ledger, pool, records, bodies = client.session.ledger, client.session.pool, [], []
+    submit_record, call = ledger.submit_record, pool.call
+
+    def restart_holders(names):
+        cluster.stop(*names)
+        (path,) = (item for item in list_shard_files(cluster, names[0]) if item.name.startswith("1-"))
+        path.write_bytes(path.read_bytes()[:-5000] + bytes(5000))
+        cluster.start(*names)
+
+    async def submit_late(record):
+        records.append(record)
+        if len(records) == 1:
+            names = [ledger.head.config.nodes[node_id].name for node_id in list_holders(record.receipts)]
+            await wait_uninterrupted(asyncio.get_running_loop().run_in_executor(None, restart_holders, names))
+        return await submit_record(record)
+
+    async def record_call(endpoint, request, *arguments, body=b"", **options):
+        if records and len(body):
+            bodies.append(request.shard_index)
+        return await call(endpoint, request, *arguments, body=body, **options)
+
+    with (
+        mock.patch.object(ledger, "submit_record", submit_late),
+        mock.patch.object(pool, "call", record_call),
+        mock.patch("fedvault.remote.shard_writer.RENEWAL_TIMEOUT_SECONDS", TIMEOUT),
+    ):
+        client.submit_update(update, 1, timeout=TIMEOUT)
+    assert set(bodies) == {0}
+    assert_readable(cluster, update)
+
+
 def test_lost_shards_are_sent_again_before_the_update_is_saved(cluster):
     update = cluster.create_update(MEMBER, 1)
     with replace_disks_before_commit(cluster):

@@ -125,6 +125,7 @@ class SignedUpdate:
             sender.send_shard,
             check_refusal=partial(check_authorization, session.ledger, self.authorization),
             read_head=session.ledger.find_confirmed_head,
+            renew=sender.renew_receipt,
         )
 
     @property
@@ -197,3 +198,7 @@ class _ShardSender:
     async def send_shard(self, node: StorageNode, index: int) -> Receipt:
         on_sent = partial(self._announce_shard, node.node_id, index)
         return await send_shard(self._pool, self._encoded, self._signed, node, index, on_sent)
+
+    async def renew_receipt(self, node: StorageNode, index: int) -> Receipt:
+        request = requests.StoreShard(self._signed, index, self._encoded.table)
+        return await self._pool.call(node.endpoint, request, Receipt, timeout=None)

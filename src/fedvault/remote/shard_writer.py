@@ -3,8 +3,10 @@
 import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import starmap
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim, list_holders
@@ -19,7 +21,7 @@ from fedvault.remote.holder_probes import probe_holder
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.stored_shards import find_stored_shards
 from fedvault.remote.transfers import Transfers
-from fedvault.runtime.tasks import start_background_task, wait_for_first
+from fedvault.runtime.tasks import gather_all, start_background_task, wait_at_most, wait_for_first
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.scheduler import Job, Source
@@ -31,6 +33,8 @@ NEAREST_FIRST_COUNT = 4
 SLOW_START_ROUND_TRIPS = 8
 # With this many silent nodes and no receipt, the whole region is probed.
 MIN_SILENT_NODES = 2
+# All renewals of an upload's receipts together may take this long.
+RENEWAL_TIMEOUT_SECONDS = 5.0
 
 
 def rank_upload_nodes(config: Config, consortium_id: bytes, round_id: RoundId, member: str) -> list[int]:
@@ -67,6 +71,7 @@ class Upload:
     upload by raising the ledger's reason, if there is one.
 
     A receipt counts its node's starts, so one that seems invalid is checked again with `read_head`.
+    `renew(node, shard_index)` gets a new receipt from a holder that has restarted and still has its shard.
     """
 
     consortium_id: bytes
@@ -77,7 +82,12 @@ class Upload:
     uses_own_link: bool = True
     check_refusal: Callable[[], Awaitable[object]] | None = None
     read_head: Callable[[], Awaitable[Head | None]] | None = None
+    renew: Callable[[StorageNode, int], Awaitable[Receipt]] | None = None
     receipts: dict[int, Receipt] = field(default_factory=dict)
+    # By shard index: the nodes whose receipts were discarded since the last call of `complete`.
+    _former_holders: dict[int, int] = field(default_factory=dict)
+    _renewed_indexes: set[int] = field(default_factory=set)
+    _renewal_seconds: float = 0.0
     # The owners of discarded receipts. Their nodes rank last, since each could invalidate its receipt too.
     _avoided_members: set[str] = field(default_factory=set)
     # After `resume`: by node id, the shard indexes that each node that answered has, unless it is full.
@@ -94,6 +104,7 @@ class Upload:
                 self._check_receipt(config, shard_index, receipt)
             except UnavailableError:
                 del self.receipts[shard_index]
+                self._former_holders[shard_index] = receipt.node_id
                 self._avoided_members.add(config.node_owners[receipt.node_id].name)
         return len(self.receipts) < previous_count
 
@@ -129,16 +140,39 @@ class Upload:
                 "no_capacity" if count_slots(stored) == header.code.shard_count else "unavailable",
             )
 
-    async def _store_shard(self, config: Config, source: Source) -> None:
-        node = config.nodes[_get_node_id(source)]
-        receipt = Receipt(node.node_id, (await self.send(node, source.part)).signature)
+    async def _add_receipt(self, config: Config, node_id: int, shard_index: int, reply: Receipt) -> None:
+        receipt = Receipt(node_id, reply.signature)
         try:
-            self._check_receipt(config, source.part, receipt)
+            self._check_receipt(config, shard_index, receipt)
         except UnavailableError:
             if not (self.read_head and (head := await self.read_head())):
                 raise
-            self._check_receipt(head.config, source.part, receipt)
-        self.receipts.setdefault(source.part, receipt)
+            self._check_receipt(head.config, shard_index, receipt)
+        self.receipts.setdefault(shard_index, receipt)
+
+    async def _store_shard(self, config: Config, source: Source) -> None:
+        node = config.nodes[_get_node_id(source)]
+        await self._add_receipt(config, node.node_id, source.part, await self.send(node, source.part))
+
+    async def _renew_receipts(self, config: Config) -> None:
+        """Only once for each shard, because a liar can void its new receipt too."""
+        holders = {
+            key: item for key, item in self._former_holders.items() if key not in self._renewed_indexes
+        }
+        self._former_holders.clear()
+        if not holders or (renew := self.renew) is None:
+            return
+        self._renewed_indexes.update(holders)
+
+        async def renew_receipt(shard_index: int, node_id: int) -> None:
+            with suppress(FedvaultError):
+                if (node := config.nodes.get(node_id)) and node.state == "active":
+                    await self._add_receipt(config, node_id, shard_index, await renew(node, shard_index))
+
+        loop, timeout = asyncio.get_running_loop(), RENEWAL_TIMEOUT_SECONDS - self._renewal_seconds
+        start_time = loop.time()
+        await wait_at_most(gather_all(starmap(renew_receipt, holders.items())), timeout)
+        self._renewal_seconds += loop.time() - start_time
 
     def _rank_candidates(self, config: Config, default_ranking: list[int]) -> list[int]:
         """Return `default_ranking` in the order that this process's experience gives.
@@ -257,6 +291,7 @@ class Upload:
         Raise UnavailableError when no candidate is left, or the error of `check_refusal`.
         """
         self.discard_invalid_receipts(config)
+        await self._renew_receipts(config)
         header, errors, has_refusal = self.blob.header, dict[Source, FedvaultError](), asyncio.Event()
 
         def record_error(source: Source, error: FedvaultError) -> None:

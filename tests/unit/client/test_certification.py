@@ -16,6 +16,7 @@ from tests.support.consortium import Consortium
 from tests.support.governance import create_key_rotation
 from tests.support.pools import UnmeasuredPool
 from tests.support.repair import create_empty_start_record
+from tests.support.virtual_time import run_in_virtual_time
 
 MAX_LOOP_ITERATIONS = 1000
 
@@ -93,3 +94,28 @@ def test_nodes_that_restart_during_an_upload_get_one_shard_each(is_first_receipt
     receipts = asyncio.run(complete_upload())
     check_receipts(consortium_id, ledger.head.config, config, blob, receipts)
     assert len(receivers) == len(receipts) + is_first_receipt_forged
+
+
+@pytest.mark.parametrize("renews", [True, False])
+def test_holder_that_voids_every_receipt_or_renews_none_is_replaced(renews):
+    consortium, renewals = Consortium(), []
+    ledger, consortium_id = consortium.create_ledger(), consortium.consortium_id
+    config, blob = ledger.head.config, consortium.create_blob(ledger.head, "member-00", bytes(32))
+    faulty = rank_nodes(config, consortium_id, 1, "member-00")[0]
+
+    async def send(node, shard_index):
+        value = ReceiptClaim(blob, shard_index, 0).build_signed_value(node.empty_start_count)
+        if node.node_id == faulty:
+            consortium.commit(ledger, create_empty_start_record(consortium, ledger.head, faulty))
+        return Receipt(0, consortium.sign(node.endpoint.public_key, Tag.RECEIPT, value))
+
+    async def renew(node, shard_index):
+        renewals.append(node.node_id)
+        return await (send(node, shard_index) if renews else asyncio.Event().wait())
+
+    async def certify():
+        upload = Upload(consortium_id, blob, config.storage, Transfers(UnmeasuredPool()), send, renew=renew)
+        return await certify_blob(MemoryLedgerClient(ledger, blob), upload, tuple)
+
+    assert faulty not in {receipt.node_id for receipt in run_in_virtual_time(certify())[0]}
+    assert renewals == [faulty]

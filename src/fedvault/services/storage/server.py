@@ -147,10 +147,12 @@ class StorageServer:
         request: storage.StorageRequest = call.request
         if isinstance(request, GetStatus):
             return self._get_status(request.checks_disk)
-        if isinstance(request, StoreShard | storage.StoreRepairedShard):
+        if isinstance(request, storage.StoreRepairedShard) or (isinstance(request, StoreShard) and call.body):
             return await self._uploads.store(call.body)
         peer = await self._identify_peer(call.peer_key, request)
         match request:
+            case StoreShard():
+                return await self._uploads.renew_receipt(peer, request)
             case ListShards(blob, epoch):
                 return self._uploads.list_shards(peer, blob, epoch)
             case ReadShard():

@@ -245,6 +245,21 @@ class Uploads:
         if upload.key not in node.incoming and node.files.get_size(upload.key) is None:
             node.database.delete_unassigned(upload.key)
 
+    async def renew_receipt(self, peer: Identity, request: StoreShard) -> Receipt:
+        """Store the shard again from this node's own file, which an earlier process may not have synced."""
+        node, (claim, _) = self._node, get_claim(request)
+        key, geometry = ShardKey.from_blob(claim.blob, claim.shard_index, 0), Geometry(claim.blob.header)
+        await self.authorize(peer, request)
+        if node.files.get_size(key) is None:
+            raise InvalidInputError("the request has no shard as its body")
+        body = await self.admit(peer, request, geometry.shard_bytes)
+        try:
+            body[:] = (await asyncio.to_thread(node.files.read, claim.blob, key, geometry.stripes)).data
+        except BaseException:
+            self.end_upload(body)
+            raise
+        return await self.store(body)
+
     async def store(self, body: memoryview) -> Receipt:
         """Store the filled buffer from `admit`. Concurrent uploads of one shard share one write."""
         if id(body) not in self._uploads:
