@@ -33,6 +33,9 @@ class Publication(Round, UnmeasuredPool):
     def head(self):
         return self.ledger.head
 
+    async def find_confirmed_head(self):
+        return self.ledger.head
+
     async def wait_for_head(self, min_height):
         await asyncio.Event().wait()
 
