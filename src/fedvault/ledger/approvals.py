@@ -10,8 +10,10 @@ from fedvault.formats.config import Config
 from fedvault.formats.governance import ApproveAuditors, Change, CreateTask, Exposure
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.ledger.former_readers import list_reading_members
-from fedvault.ledger.governance_changes import apply_changes
+from fedvault.ledger.governance_changes import apply_changes, get_public_keys
 from fedvault.ledger.readers import list_proposer_keys, list_readers
+
+_TRAINER_KEY_NAMES = ("admin", "submit", "client", "decryption")
 
 
 class Tally(NamedTuple):
@@ -124,34 +126,64 @@ def _map_widened_tasks(config: Config, changes: Sequence[Change]) -> dict[str, C
     return widened
 
 
-def _list_unrepresented_trainers(config: Config) -> set[tuple[str, bytes]]:
-    """Return the name and admin key of each of the task's trainers that lacks the validator role."""
-    return {(name, item.admin_key) for name, item in config.trainers.items() if "validator" not in item.roles}
+def _list_unrepresented_trainers(config: Config) -> set[str]:
+    """Return the task's trainers that lack the validator role."""
+    return {name for name, item in config.trainers.items() if "validator" not in item.roles}
+
+
+def _is_private(config: Config) -> bool:
+    """Return whether the task lists its participants, and they are not the voters."""
+    return config.task.participants is not None and config.trainers.keys() != config.voters.keys()
+
+
+def _has_new_trainer_key(config: Config, result: Config) -> bool:
+    """Return whether `result` has a new key with which its holder acts or reads as a trainer of the task.
+
+    Servers grant some rights to any key of an organization. For a trainer with the validator role, only a
+    private task counts, and no server's key. Disabling a submit key adds none.
+    """
+    for name in _list_participants(config):
+        before, after = config.members_by_name[name], result.members_by_name[name]
+        previous_keys = get_public_keys(before)
+        added = {
+            item for item, key in get_public_keys(after).items() if key and key != previous_keys.get(item)
+        }
+        if "validator" in before.roles:
+            added.intersection_update(_TRAINER_KEY_NAMES if _is_private(config) else ())
+        if added and after.state != "removed":
+            return True
+    return False
+
+
+def _has_other_approvers(config: Config, result: Config) -> bool:
+    """Return whether a task with trainers that lack the validator role loses one, or gains a participant."""
+    if not (names := _list_unrepresented_trainers(config)):
+        return False
+    missing = names - _list_unrepresented_trainers(result)
+    is_replaced = any(result.members_by_name[name].state != "removed" for name in missing)
+    return is_replaced or bool(_list_participants(result) - _list_participants(config))
 
 
 def _map_tasks_with_changed_approvers(
     config: Config, changes: Sequence[Change]
 ) -> dict[str, Collection[str]]:
-    """Return the participants, with the suspended ones, of each task whose approvers `changes` alter.
+    """Return the participants, with the suspended ones, of each task whose trainers `changes` alter.
 
-    That is a new participant next to trainers without the validator role, or a change of such a trainer's
-    participation or admin key. Otherwise the validators could choose who approves a later reader. A permanent
+    Otherwise the validators could act as a trainer, or choose who approves a later reader. A permanent
     removal is exempt, so that trainers that are down or hostile cannot block a task.
     """
-    before = _reinstate_trainers(config) if config.version > 2 else None
-    tasks = [item for item in before.list_tasks() if _list_unrepresented_trainers(item)] if before else []
+    tasks = _reinstate_trainers(config).list_tasks() if config.version > 2 else []
+    if not (tasks := [item for item in tasks if _list_unrepresented_trainers(item) or _is_private(item)]):
+        return {}
     try:
-        result = apply_changes(config, config, changes) if tasks else config
+        after = _reinstate_trainers(apply_changes(config, config, changes))
     except FedvaultError:
         return {}
-    after, changed = _reinstate_trainers(result), dict[str, Collection[str]]()
-    for item in tasks:
-        later = after.for_task(item.task.name)
-        missing = _list_unrepresented_trainers(item) - _list_unrepresented_trainers(later)
-        is_replaced = any(result.members_by_name[name].state != "removed" for name, _ in missing)
-        if is_replaced or _list_participants(later) - _list_participants(item):
-            changed[item.task.name] = item.trainers
-    return changed
+    return {
+        item.task.name: item.trainers
+        for item in tasks
+        if _has_new_trainer_key(item, after) or _has_other_approvers(item, after.for_task(item.task.name))
+    }
 
 
 def _list_participants(config: Config) -> set[str]:

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedvault.formats import governance as formats
 from fedvault.formats.config import TaskParticipant
 from fedvault.ledger.approvals import count_approvals
-from tests.support.consortium import create_member, get_key
+from tests.support.consortium import create_encryption_key, create_member, get_key
 from tests.support.governance import build_task_creation, create_auditor
 from tests.support.ledger_scenario import Scenario
 
@@ -19,8 +19,13 @@ def create_trainer(index):
     return replace(create_member(index, node_count=0), validator=None, aggregator=None, roles=("trainer",))
 
 
+def replace_key(name, key_name):
+    key = create_encryption_key("other") if key_name == "decryption" else get_key(name, "other").public_key
+    return formats.EditOrganization(name, (formats.SetKey(key_name, key),))
+
+
 def replace_admin_key(name):
-    return formats.EditOrganization(name, (formats.SetKey("admin", get_key(name, "other").public_key),))
+    return replace_key(name, "admin")
 
 
 @pytest.fixture
@@ -38,6 +43,8 @@ def scenario():
         [*(formats.SetRoles(name, removed=("trainer",)) for name in TRAINERS), FEWER_UPDATES],
         [formats.SetParticipants("default", removed=tuple(TRAINERS)), FEWER_UPDATES],
         [replace_admin_key(name) for name in TRAINERS[:2]],
+        *([replace_key(TRAINERS[0], key_name)] for key_name in ("submit", "client", "decryption", "monitor")),
+        [replace_key(TRAINERS[0], "client"), formats.SetState(TRAINERS[0], "suspended")],
         [formats.AddMember(create_trainer(13))],
         [formats.AddMember(create_trainer(13)), formats.SetState("member-13", "suspended")],
     ],
@@ -82,6 +89,22 @@ def test_other_participant_of_two_approves_a_new_admin_key_but_no_new_participan
 
     assert get_threshold(replace_admin_key(TRAINERS[0])) == 1
     assert get_threshold(formats.SetParticipants("pair", added=(TaskParticipant(TRAINERS[2], 1),))) == 2
+
+
+def test_validators_alone_disable_a_submit_key_but_set_no_other(scenario):
+    scenario.commit_changes(formats.EditOrganization(TRAINERS[0], (formats.SetKey("submit", None),)))
+    assert scenario.config.trainers[TRAINERS[0]].submit_key is None
+    scenario.commit_changes(replace_key(TRAINERS[0], "submit"))
+    assert scenario.config.trainers[TRAINERS[0]].submit_key is None
+
+
+@pytest.mark.parametrize("key_name", ["admin", "submit", "client", "decryption", "validator"])
+def test_private_task_approves_new_trainer_keys_of_a_participant_with_the_validator_role(key_name):
+    scenario, names = Scenario(), [f"member-{index:02}" for index in range(4, 7)]
+    config = scenario.config.add_task(build_task_creation(scenario.ledger.head, "private", names).config)
+    tallies = count_approvals(config, [replace_key(names[-1], key_name)], names[:1]).participants
+    assert tallies == ({} if key_name == "validator" else {"private": (names[:1], 2)})
+    assert not count_approvals(config, [replace_key("member-00", "client")], []).participants
 
 
 def test_version_2_asks_no_trainer(scenario):
