@@ -12,9 +12,12 @@ from fedvault.formats.config import Auditor, Config
 from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import ApproveAuditors, KeyLoss
 from fedvault.formats.key_records import AuditorAccess, KeyConfirmationRecord
+from fedvault.formats.state import FinishedTask
 from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition, find_finished_task
+
+_UPGRADE_CONFIG_KEY = build_key(Table.EXECUTION, "upgrade config")
 
 
 def _list_active_auditors(config: Config) -> list[Auditor]:
@@ -59,6 +62,28 @@ def record_admissions(transition: Transition, previous: Config) -> None:
         transition.put_unique(0, f"admission/{name}")
 
 
+def record_upgrade_config(transition: Transition) -> None:
+    """The config at the upgrade to version 3 decides which finished tasks the earlier auditors may read."""
+    transition.tables.put(_UPGRADE_CONFIG_KEY, transition.config.digest)
+
+
+def _find_upgrade_config(transition: Transition) -> Config | None:
+    """Return the current config while the upgrade is pending, and None if the genesis has version 3."""
+    if transition.config.version < 3:
+        return transition.config
+    digest = transition.tables.get(_UPGRADE_CONFIG_KEY, bytes)
+    return find_config(transition.tables, digest) if digest else None
+
+
+def _had_voters_as_participants(transition: Transition, finished: FinishedTask, last_config: Config) -> bool:
+    """Return whether the task's participants were the voters, both at its finish and at the upgrade."""
+    config, name = _find_upgrade_config(transition), finished.config.task.name
+    if config is None or name in config.task_names:
+        return False
+    trainers = config.add_task(finished.config).for_task(name).trainers
+    return trainers.keys() == config.voters.keys() == last_config.voters.keys()
+
+
 def approve_auditors(transition: Transition, change: ApproveAuditors) -> None:
     config = transition.get_task(change.task)[1]
     if change.task in transition.config.task_names:
@@ -74,17 +99,17 @@ def _is_approved(transition: Transition, task: str, auditor: Auditor) -> bool:
 
     `count_approvals` asks them while the config has the task, and afterwards for an ApproveAuditors.
     """
-    config = transition.get_task(task)[1]
+    transition.get_task(task)  # Refuses an unknown task.
     if (finished := find_finished_task(transition.tables, task)) is None:
         return True
     admission_index = get_admission_index(transition, auditor.name)
     approval_index = _get_ledger_index(transition, f"reader/{task}/{auditor.name}")
     # Version 2 recorded no admission. Its auditors count if they read the task at the finish, or if the
-    # participants were the voters, who approve every admission, and still are.
+    # participants were the voters, who approve every admission. No later config changes either fact.
     last_config = find_config(transition.tables, finished.state.round.config_digest)
     if last_config and (
         any(item.name == auditor.name for item in _list_active_auditors(last_config))
-        or config.trainers.keys() == config.voters.keys() == last_config.voters.keys()
+        or _had_voters_as_participants(transition, finished, last_config)
     ):
         approval_index = max(approval_index, finished.ledger_index)
     return approval_index >= max(admission_index, 0)

@@ -8,6 +8,7 @@ from fedvault.formats import governance as formats
 from fedvault.formats.config import KeyId, WrappedSecret
 from fedvault.formats.key_records import SecretShare
 from fedvault.formats.round_ids import TaskRound
+from fedvault.formats.v2 import Version3UpgradeRecord
 from fedvault.ledger.governance_changes import get_organization
 from fedvault.ledger.group_keys import MAX_ROW_SECRETS
 from fedvault.remote.keyring import fetch_group_key
@@ -188,3 +189,23 @@ def test_open_approval_does_not_cover_a_later_admission(scenario):
     with pytest.raises(RefusedError, match=f"outdated, .* the admission of {OLD}"):
         scenario.approve(proposal, 5, 6)
     assert not is_entitled(scenario, OLD)
+
+
+@pytest.mark.parametrize("is_approved", [True, False])
+def test_later_voters_do_not_change_the_approval_of_an_auditor_of_version_2(monkeypatch, is_approved):
+    monkeypatch.setattr("fedvault.ledger.chain.check_upgraded", lambda config, record: None)
+    scenario, newcomer = Scenario(version=2), create_member(7)
+    scenario.commit_changes(build_task_creation(scenario.ledger.head, TASK, list(scenario.config.voters)))
+    scenario.consortium.run_round(scenario.ledger, TASK)
+    scenario.commit_changes(formats.SetTaskState(TASK, "finished"))
+    if not is_approved:
+        scenario.commit_changes(formats.AddMember(newcomer))
+    scenario.commit_changes(ADDITION)
+    scenario.commit(Version3UpgradeRecord())
+    assert is_entitled(scenario, NEW) == is_approved
+    change = formats.AddMember(newcomer) if is_approved else formats.SetState(newcomer.name, "suspended")
+    scenario.commit_changes(change)
+    assert not scenario.state.proposals and is_entitled(scenario, NEW) == is_approved
+    for state in ("suspended", "active"):
+        scenario.commit_changes(formats.SetState(NEW, state))
+    assert not is_entitled(scenario, NEW)

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from fedvault.formats.v2 import Version3UpgradeRecord
+from fedvault.ledger.auditor_access import record_upgrade_config
 from fedvault.ledger.executions import record_upgrade
 from fedvault.ledger.governance_changes import record_stored_code
 from fedvault.ledger.transition import Transition
@@ -13,3 +14,4 @@ def apply_upgrade(transition: Transition, record: Version3UpgradeRecord) -> None
     record_upgrade(transition.tables, transition.ledger_index)
     config = record_stored_code(transition.config, transition.round_config)
     transition.put_config(replace(config, version=3))
+    record_upgrade_config(transition)
