@@ -655,3 +655,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1364](1364-removal-without-a-quorum.md) | A removed home timed out instead of being refused | Holds |
 | [1380](1380-second-reading-after-1070.md) | A second reading of the tests after 1070 | Holds |
 | [1381](1381-request-counts-that-followed-time.md) | The bound on validator requests depended on a round's duration | Holds |
+| [1410](1410-validators-replaced-a-trainers-keys.md) | Validators alone replaced a trainer's other keys | Holds |
+| [1411](1411-new-voters-ended-an-auditors-approval.md) | New voters ended the approval of an auditor of version 2 | Holds |
