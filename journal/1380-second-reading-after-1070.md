@@ -2,7 +2,7 @@
 
 Revises [1070](1070-second-reading-after-the-last-fixes.md).
 
-A model that wrote none of the changes read every hunk of `tests/`, `docs/limits.md` and `docs/promises.md` from 9014770 to b74c6e0, and the eight repairs in the first table of 1070.
+A model that wrote none of the changes read every hunk of `tests/`, `docs/limits.md` and `docs/promises.md` from 9014770 to 9239a7a, and the eight repairs in the first table of 1070.
 Those eight are as strict or stricter. Its own repairs, below and in [1381](1381-request-counts-that-followed-time.md), have had no second reader.
 
 ## Repaired
@@ -13,6 +13,7 @@ Those eight are as strict or stricter. Its own repairs, below and in [1381](1381
 | The repairers' election | It took 45 s and 2 hours from the product | Its own constants |
 | A member's own exit | The normal test had 5 members, and the expected failure 4 | Both |
 | An erasure of an upload in the open round | A late hedged upload of another member could count as an erased file, and the wait would never end. Found by reading | It selects files by their shard root |
+| Holders that restart before the commit | It assumed one file of round 1 on a node, which hedges need not leave. Found by reading | It selects shard 0 |
 
 ## Looser for a reason
 
@@ -25,6 +26,7 @@ Those eight are as strict or stricter. Its own repairs, below and in [1381](1381
 | Repair's share in a burst | 8% of the rate instead of 10% | Under endless traffic, the test is again that of 0.2: 25 to 30% |
 | An unchecked Flower client | 4 calls in 3 rounds instead of 3 | The fourth is the probe, and the count is exact |
 | Roles and disclosures | They add approvals, or sign compared requests | New rules require both, and have their own tests |
+| Erased uploads without a sender | In a closed round, an uncertified upload of the same member without a fingerprint is now deleted too | The trash has the same rule, and a new test lists the files that must stay |
 
 ## As strict
 

@@ -104,7 +104,7 @@ def test_holders_that_restart_before_the_commit_get_only_a_damaged_shard_again(c
 
     def restart_holders(names):
         cluster.stop(*names)
-        (path,) = (item for item in list_shard_files(cluster, names[0]) if item.name.startswith("1-"))
+        (path,) = (item for item in list_shard_files(cluster, names[0]) if item.match("1-*-0-0.shard"))
         path.write_bytes(path.read_bytes()[:-5000] + bytes(5000))
         cluster.start(*names)
 
