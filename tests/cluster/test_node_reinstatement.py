@@ -36,8 +36,8 @@ def test_nodes_return_after_an_outage_of_most_of_the_store_unless_their_owner_re
     cluster.run_round()
     expected, names = read_fingerprints(cluster, [1]), cluster.list_names("storage")[4:]
     cluster.stop(*names)
-    # Each of the 6 members can lose a node, and 2 can lose both before the last spare member is used.
-    wait_until(lambda: len(read_declarers(cluster)) == 8, interval=0.2)
+    # Each of the 6 members can lose a node, and 3 can lose both before a blob lacks room.
+    wait_until(lambda: len(read_declarers(cluster)) == 9, interval=0.2)
     retired, *declared = read_declarers(cluster)
     set_node_states(cluster, [retired], "lost")
     statuses = {node.name: node for node in get_storage_status(cluster).nodes}
@@ -52,6 +52,18 @@ def test_nodes_return_after_an_outage_of_most_of_the_store_unless_their_owner_re
     cluster.stop(*cluster.list_names("storage", SENDER))
     cluster.run_round()
     assert read_fingerprints(cluster, [1]) == expected and read_nodes(cluster)[retired].state == "lost"
+
+
+def test_two_dead_members_are_repaired_without_their_owners_if_no_spare_member_remains(create_cluster):
+    cluster = create_cluster(7, storage=STORAGE)
+    cluster.run_round()
+    expected = read_fingerprints(cluster, [1])
+    names = [*cluster.list_names("storage", "member-05"), *cluster.list_names("storage", "member-06")]
+    cluster.stop(*names)
+    wait_until(lambda: set(read_declarers(cluster)) == set(names), interval=0.2)
+    wait_for_full_redundancy(cluster)
+    cluster.stop(*cluster.list_names("storage", "member-03"), *cluster.list_names("storage", "member-04"))
+    assert read_fingerprints(cluster, [1]) == expected
 
 
 def stall_restorations():

@@ -99,13 +99,18 @@ def count_missing_slots(config: Config, storage: StorageParameters, code: Code |
     return max((code or storage.code).shard_count - slot_count, 0)
 
 
-def count_surviving_slots(config: Config, storage: StorageParameters) -> int:
-    """Return how many shards of one blob the active nodes can hold while any one member is down."""
+def list_surviving_slots(config: Config, storage: StorageParameters) -> list[int]:
+    """Return, for each owner of nodes, how many shards of one blob the other owners can hold."""
     owners = [member for member in config.members if member.storage_nodes]
-    return min(
+    return [
         count_slots((item for item in owners if item is not absent), storage.member_cap, storage.region_cap)
         for absent in owners
-    )
+    ]
+
+
+def count_surviving_slots(config: Config, storage: StorageParameters) -> int:
+    """Return how many shards of one blob the active nodes can hold while any one member is down."""
+    return min(list_surviving_slots(config, storage))
 
 
 def _list_signing_keys(owner: Member | Auditor) -> Iterator[tuple[str, bytes]]:

@@ -23,7 +23,7 @@ from fedvault.formats.repair import (
 )
 from fedvault.formats.statements import ValidatorSignatures
 from fedvault.ledger.budgets import CONFIG_CHANGES, EMPTY_STARTS, NODE_CHANGES, SHARED_STARTS
-from fedvault.ledger.config_rules import check_config, count_missing_slots, count_surviving_slots
+from fedvault.ledger.config_rules import check_config, count_missing_slots, count_slots, list_surviving_slots
 from fedvault.ledger.proofs import verify_votes
 from fedvault.ledger.transition import Transition
 
@@ -94,33 +94,46 @@ def apply_node_state(transition: Transition, record: NodeStateRecord) -> None:
     transition.put_config(_replace_member(changed, owner, sequence=owner.sequence + 1))
 
 
+def _has_spare_slot(config: Config, node_id: int) -> bool:
+    """Return whether a new blob needs the node once one further member is down.
+
+    That counts only while another member's node is temporarily lost. Otherwise every node of a small store
+    would be needed, and none would ever wait.
+    """
+    owner, storage = config.node_owners[node_id], config.storage
+    slot_count = count_slots(config.members, storage.member_cap, storage.region_cap)
+    if slot_count > storage.code.shard_count + storage.member_cap or not any(
+        item.is_temporarily_lost and config.node_owners[item.node_id] is not owner
+        for item in config.nodes.values()
+    ):
+        return False
+    lost_counts = list_surviving_slots(_replace_node_state(config, node_id, "lost"), storage)
+    active_counts = list_surviving_slots(_replace_node_state(config, node_id, "active"), storage)
+    return any(
+        lost_count < min(active_count, storage.code.shard_count)
+        for lost_count, active_count in zip(lost_counts, active_counts, strict=True)
+    )
+
+
 def check_declaration(config: Config, node_id: int, declarer: Declarer = "node") -> None:
     """Raise RefusedError unless the node may be declared lost automatically.
 
-    After an outage of much of the store, enough active nodes must remain for a blob, also while one
-    further member is down. Only the first member that fails may use those spare slots, because a small store
-    could otherwise never repair a dead node. From version 3, the validators need room only for the
-    narrowest stored code: its repair must not wait because a wider code does not fit.
+    Enough active nodes must remain for a blob. A node's own declaration always has a wait, so it must also
+    leave the spare slots. From version 3, the validators may declare every node whose shards can move: only
+    one that a blob of the narrowest stored code needs stays active.
     """
-    owner, node = get_node_owner(config, node_id), config.nodes[node_id]
+    get_node_owner(config, node_id)
+    node, storage = config.nodes[node_id], config.storage
     if node.state == "lost":
         raise RefusedError(f"{node.name} is already lost", "replay")
-    codes = (
-        config.storage.code,
-        *(config.earlier_codes if config.version > 2 and declarer == "validators" else ()),
-    )
-    code = min(codes, key=lambda item: item.shard_count)
-    changed, shard_count = _replace_node_state(config, node_id, "lost"), code.shard_count
-    message = f"without {node.name}, the active nodes cannot hold {shard_count} shards of a blob"
-    if count_missing_slots(changed, config.storage, code):
+    code, max_missing_count = storage.code, 0
+    if config.version > 2 and declarer == "validators":
+        code = min((code, *config.earlier_codes), key=lambda item: item.shard_count)
+        max_missing_count = count_missing_slots(config, storage, code)
+    message = f"without {node.name}, the active nodes cannot hold {code.shard_count} shards of a blob"
+    if count_missing_slots(_replace_node_state(config, node_id, "lost"), storage, code) > max_missing_count:
         raise RefusedError(message)
-    has_other_loss = any(
-        item.is_temporarily_lost and config.node_owners[item.node_id] is not owner
-        for item in config.nodes.values()
-    )
-    if has_other_loss and count_surviving_slots(changed, config.storage) < min(
-        shard_count, count_surviving_slots(config, config.storage)
-    ):
+    if declarer == "node" and _has_spare_slot(config, node_id):
         raise RefusedError(f"{message} while one further member is down")
 
 
@@ -140,10 +153,13 @@ def compute_reinstatement_time(config: Config, node: StorageNode) -> float | Non
     """Return the Unix time from which the node may reinstate itself, if it is temporarily lost.
 
     The validators' declaration has no wait while no new blob fits, because no round could end meanwhile.
+    Nor has it while the node has a spare slot, so that the next failure does not stop submissions.
     """
     if node.loss_history is None or not node.is_temporarily_lost:
         return None
-    if node.loss_history.declared_by == "validators" and count_missing_slots(config, config.storage):
+    if node.loss_history.declared_by == "validators" and (
+        count_missing_slots(config, config.storage) or _has_spare_slot(config, node.node_id)
+    ):
         return node.loss_history.changed_ms / 1000
     period_count = min(1 << (node.loss_history.declaration_count - 1), MAX_WAIT_LOSS_PERIODS)
     wait_seconds = min(period_count * config.storage.lost_after_seconds, MAX_WAIT_SECONDS)

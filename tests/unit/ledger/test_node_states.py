@@ -1,5 +1,9 @@
 """A storage node's own key declares it lost, and reinstates it after a wait that the ledger enforces."""
 
+import random
+from contextlib import suppress
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -157,11 +161,63 @@ def test_changes_use_the_nodes_budget_and_neither_the_budget_nor_the_sequence_of
 
 
 @pytest.mark.parametrize("declarer", ["node", "validators"])
-def test_only_the_first_failed_member_may_use_the_spare_slots(declarer):
+def test_declaration_leaves_room_for_a_blob(declarer):
     scenario = NodeScenario(4)
     assert (scenario.config.storage.code.shard_count, scenario.config.storage.member_cap) == (3, 1)
     for node_id in (0, 1, 2):
         scenario.commit(scenario.create_declaration(declarer, node_id=node_id))
     scenario.assert_refused(scenario.create_declaration(declarer, node_id=3), match="3 shards of a blob$")
+
+
+def test_only_the_first_failed_member_may_use_the_spare_slots_for_its_own_declarations():
+    scenario = NodeScenario(4)
+    for node_id in (0, 1, 2):
+        scenario.commit(scenario.create_declaration("node", node_id=node_id))
     scenario.commit(scenario.create_own_change("active", DAY_MS, node_id=0))
-    scenario.assert_refused(scenario.create_declaration(declarer, node_id=3), match="further member is down")
+    scenario.assert_refused(scenario.create_declaration("node", node_id=3), match="further member is down")
+
+
+def test_validators_declare_nodes_in_the_spare_slots_which_return_without_a_wait():
+    scenario = NodeScenario(5)
+    for node_id in (0, 1):
+        scenario.commit(scenario.create_declaration("validators", node_id=node_id))
+    scenario.assert_refused(scenario.create_own_change("active", node_id=0), match="may reinstate")
+    for node_id in (2, 3, 4):
+        scenario.commit(scenario.create_declaration("validators", node_id=node_id))
+    # Node 5 has the slot of node 4's member.
+    scenario.assert_refused(scenario.create_own_change("active", node_id=4), match="may reinstate")
+    scenario.commit(scenario.create_own_change("active", node_id=0))
+    for node_id in (1, 2, 3):
+        scenario.assert_refused(scenario.create_own_change("active", node_id=node_id), match="may reinstate")
+
+
+def test_nodes_of_the_only_failed_member_wait_although_they_have_the_spare_slot():
+    scenario = NodeScenario(4)
+    for node_id in (0, 1):
+        scenario.commit(scenario.create_declaration("validators", node_id=node_id))
+    scenario.assert_refused(scenario.create_own_change("active", node_id=0), match="may reinstate")
+
+
+def test_validators_declare_a_node_whose_shards_can_move_although_no_new_blob_fits():
+    scenario = NodeScenario(4)
+    for node_id in range(4):
+        scenario.commit(create_state_record(scenario.consortium, scenario.ledger.head, node_id, "lost"))
+    scenario.commit(scenario.create_declaration("validators", node_id=4))
+    scenario.assert_refused(scenario.create_declaration("validators", node_id=5), match="3 shards of a blob$")
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_outage_of_most_nodes_leaves_the_next_members_failure_room_without_any_wait(seed):
+    """A blob needs three regions. Member i has the nodes 2i and 2i + 1, in region i % 6."""
+    scenario, generator = NodeScenario(8), random.Random(seed)
+
+    def commit_accepted_records(create_record):
+        for node_id in generator.sample(range(16), 16):
+            with suppress(RefusedError):
+                scenario.ledger.check_record(record := create_record(node_id=node_id))
+                scenario.commit(record)
+        return {node_id // 2 for node_id, node in scenario.config.nodes.items() if node.state == "active"}
+
+    assert len(commit_accepted_records(partial(scenario.create_declaration, "validators"))) == 3
+    members = commit_accepted_records(partial(scenario.create_own_change, "active"))
+    assert min(len({index % 6 for index in members - {absent}}) for absent in members) == 3

@@ -59,7 +59,7 @@ def test_rounds_end_once_their_replaced_code_does_not_fit(kind):
 
 @pytest.mark.parametrize("is_proposal_first", [False, True])
 def test_round_ends_if_one_more_dead_member_would_halt_it(is_proposal_first):
-    """The validators may be unable to declare that member's nodes lost."""
+    """That member's nodes may be unable to declare themselves lost."""
     scenario = create_scenario(Code(3, 2))
     for is_proposal in (is_proposal_first, not is_proposal_first):
         assert scenario.state.round.number == 2

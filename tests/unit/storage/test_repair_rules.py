@@ -127,12 +127,8 @@ def test_other_changes_of_the_owner_do_not_void_loss_votes(store):
 def test_loss_needs_a_quorum_and_leaves_room_for_a_blob(store):
     with pytest.raises(IntegrityError):
         store.ledger.check_record(create_loss_record(store.consortium, store.ledger.head, 2, range(5)))
-    for node_id in range(9):
+    for node_id in range(11):
         store.commit(create_loss_record(store.consortium, store.ledger.head, node_id))
-    with pytest.raises(RefusedError, match="cannot hold 3 shards of a blob while one further member is down"):
-        store.ledger.check_record(create_loss_record(store.consortium, store.ledger.head, 9))
-    for node_id in (9, 10):
-        store.set_state(node_id, "lost")
     with pytest.raises(RefusedError, match=r"cannot hold 3 shards of a blob$"):
         store.ledger.check_record(create_loss_record(store.consortium, store.ledger.head, 11))
 
