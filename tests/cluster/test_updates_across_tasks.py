@@ -1,6 +1,7 @@
 """An update is refused in a second task, also in another dtype or with other last bits."""
 
 import asyncio
+import threading
 from unittest import mock
 
 import numpy as np
@@ -10,8 +11,10 @@ from msgspec.structs import replace
 from fedvault import Client, RefusedError, UnavailableError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
+from fedvault.client.blob_reads import fetch_update
 from fedvault.home import signing_log
 from fedvault.home.signing_log import lock_reservations
+from fedvault.network.pool import ConnectionPool
 from fedvault.remote.shard_writer import Upload
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal, read_head
@@ -66,6 +69,38 @@ def test_near_copy_is_refused_in_each_task_with_the_same_parent(cluster, tmp_pat
     cluster.run_round(cluster.members[1:], "second")
     assert_replay(cluster, "default", near_copy, "nearly equals that of round 1 of task 'second'")
     assert submit_update(cluster, "default", cluster.create_update(MEMBER, 3)).round_number == 2
+
+
+def test_comparison_with_another_task_opens_no_further_connection_pool(cluster, tmp_path):
+    update, _ = create_near_copies(cluster, tmp_path)
+    submit_update(cluster, "second", cluster.create_update(MEMBER, 3))
+    session, pools, call = cluster.get_client(MEMBER, "default").session, set(), ConnectionPool.call
+
+    def record_pool(pool, *arguments, **options):
+        if threading.current_thread() is client_thread:
+            pools.add(pool)
+        return call(pool, *arguments, **options)
+
+    async def get_thread():
+        return threading.current_thread()
+
+    client_thread = cluster.get_client(MEMBER, "default").run(get_thread(), TIMEOUT)
+    with mock.patch.object(ConnectionPool, "call", record_pool):
+        assert submit_update(cluster, "default", update).round_number == 2
+    assert pools == {session.pool, session.query_pool}
+
+
+def test_update_of_another_task_is_read_once_for_each_compared_update(cluster, tmp_path):
+    update, near_copy = create_near_copies(cluster, tmp_path)
+    submit_update(cluster, "second", update)
+    with mock.patch("fedvault.client.disclosure.fetch_update", wraps=fetch_update) as read:
+        other = cluster.create_update(MEMBER, 3)
+        with mock.patch.object(Upload, "complete", side_effect=CrashError), pytest.raises(CrashError):
+            submit_update(cluster, "default", other)
+        assert read.call_count == 1
+        assert_replay(cluster, "default", near_copy, "nearly equals that of round 1 of task 'second'")
+        assert submit_update(cluster, "default", other).round_number == 2
+        assert read.call_count == 3
 
 
 def submit_during_next_upload(cluster, task, tensors):

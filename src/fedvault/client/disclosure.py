@@ -8,8 +8,9 @@ import math
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import nullcontext
 from functools import partial
-from typing import TYPE_CHECKING, Any, NamedTuple, get_args
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, get_args
 
+from blake3 import blake3
 from msgspec.structs import replace
 
 from fedvault.client.blob_reads import READ_RETRY_SECONDS, CertifiedModel, fetch_update, read_model
@@ -25,13 +26,13 @@ from fedvault.formats.requests import FingerprintQuery, ModelRoundsQuery, RunQue
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, split_round_id
 from fedvault.formats.spec import Dtype
 from fedvault.formats.state import FingerprintEntry, ModelReference, RoundState
-from fedvault.home.signing_log import lock_reservations, read_reservation
+from fedvault.home.signing_log import StoredUpdate, lock_reservations, read_reservation
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.authorization import RETRAINING_ADVICE, check_replay
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
 from fedvault.remote.stored_shards import is_blob_lost
-from fedvault.runtime.tasks import set_stage
+from fedvault.runtime.tasks import gather_all, set_stage
 from fedvault.shards.errors import InvalidBlobError
 
 if TYPE_CHECKING:
@@ -41,6 +42,9 @@ if TYPE_CHECKING:
 # on other hardware stays far below it.
 NEAR_COPY_FRACTION = 0.1
 MOMENTUM_READ_TIMEOUT_SECONDS = 60.0
+MAX_CONCURRENT_TASK_QUERIES = 16
+
+T = TypeVar("T")
 
 
 class ComparisonError(RefusedError):
@@ -283,14 +287,8 @@ async def _refuse_near_copy(
     )
 
 
-async def _fetch_reserved_update(session: Session, head: Head) -> memoryview | Sketch | None:
-    """Like `_fetch_earlier_update`, for the update that the home is submitting to the open round."""
-    current = head.state.round
-    if current.phase != "open" or current.find_update(session.home.name):
-        return None
-    reservation = read_reservation(session.home, current.round_id)
-    if reservation is None or (stored := reservation.stored) is None:
-        return None
+async def _fetch_reserved_update(session: Session, stored: StoredUpdate) -> memoryview | Sketch | None:
+    """Like `_fetch_earlier_update`, for an update that the home is submitting."""
     while True:
         try:
             payload = (await fetch_interrupted_update(session, stored)).payload
@@ -301,31 +299,58 @@ async def _fetch_reserved_update(session: Session, head: Head) -> memoryview | S
             head = await session.ledger.read_barrier()
             if await is_blob_lost(session.pool, head.config, stored.statement.blob, stored.holders):
                 return None
-            if sketch := _read_sketch(session, reservation.fingerprint):
+            if sketch := _read_sketch(session, stored.statement.fingerprint):
                 return sketch
             set_stage(f"waiting to compare the update with an earlier one: {error}", "unavailable")
             await asyncio.sleep(READ_RETRY_SECONDS)
 
 
-async def _check_reserved_update(
-    session: Session, head: Head, elements: "Elements", read_parent: Callable[[], Awaitable[CertifiedModel]]
-) -> None:
-    """Compare `elements` with the home's update for the session's task that has no certificate yet."""
-    reserved = await _fetch_reserved_update(session, head)
-    await _refuse_near_copy(session, head, head.state.round, reserved, elements, read_parent)
+class _Comparison:
+    """Compares `payload` with the member's earlier updates from `parent`.
 
+    Each certificate on `parent` makes the member's other submissions repeat their comparison. The session
+    therefore keeps which updates differ from its latest payload, so that each of them is read once.
+    """
 
-async def _check_distances(
-    session: Session,
-    head: Head,
-    parent_round: int,
-    elements: "Elements",
-    read_parent: Callable[[], Awaitable[CertifiedModel]],
-) -> None:
-    """Compare `elements` with the member's disclosed updates from that model of the session's task."""
-    async for state, fingerprint in _iterate_disclosed_rounds(session, head, parent_round):
-        earlier = await _fetch_earlier_update(session, state.number, fingerprint)
-        await _refuse_near_copy(session, head, state, earlier, elements, read_parent)
+    def __init__(self, session: Session, parent: ModelReference, payload: memoryview) -> None:
+        self._elements = _get_update_elements(session, payload)
+        # The member may no longer read the models of another task.
+        self._read_parent = partial(read_model, session, parent.round_number)
+        key = parent.fingerprint, blake3(payload).digest()
+        self._distinct_updates = session.distinct_updates.get(key, set())
+        session.distinct_updates = {key: self._distinct_updates}
+
+    async def _compare_update(
+        self,
+        session: Session,
+        head: Head,
+        state: RoundState,
+        fingerprint: bytes,
+        fetch_earlier: Callable[[], Awaitable[memoryview | Sketch | None]],
+    ) -> None:
+        if (state.round_id, fingerprint) not in self._distinct_updates:
+            earlier = await fetch_earlier()
+            await _refuse_near_copy(session, head, state, earlier, self._elements, self._read_parent)
+            if isinstance(earlier, memoryview):
+                self._distinct_updates.add((state.round_id, fingerprint))
+
+    async def check_reserved_update(self, session: Session, head: Head) -> None:
+        """Compare with the home's update for the session's task that has no certificate yet."""
+        current = head.state.round
+        if current.phase != "open" or current.find_update(session.home.name):
+            return
+        reservation = read_reservation(session.home, current.round_id)
+        if reservation and (stored := reservation.stored):
+            fetch_earlier = partial(_fetch_reserved_update, session, stored)
+            await self._compare_update(session, head, current, stored.statement.fingerprint, fetch_earlier)
+
+    async def check_disclosed_updates(
+        self, session: Session, head: Head, updates: list[tuple[RoundState, bytes]]
+    ) -> None:
+        """`updates` are from `_iterate_disclosed_rounds`, for the session's task."""
+        for state, fingerprint in updates:
+            fetch_earlier = partial(_fetch_earlier_update, session, state.number, fingerprint)
+            await self._compare_update(session, head, state, fingerprint, fetch_earlier)
 
 
 async def _list_other_task_rounds(session: Session, head: Head, parent: ModelReference) -> list[RoundId]:
@@ -334,6 +359,20 @@ async def _list_other_task_rounds(session: Session, head: Head, parent: ModelRef
         return []
     round_ids = await session.ledger.run_query(ModelRoundsQuery(parent.fingerprint), list[RoundId], head)
     return [item for item in round_ids if split_round_id(item)[0] != session.ledger.task]
+
+
+async def _query_tasks(
+    session: Session, round_ids: list[RoundId], query: Callable[[Session, Head, int], Awaitable[T]]
+) -> list[T]:
+    """Call `query` concurrently with the session, the newest head and the round number of each round."""
+    semaphore = asyncio.Semaphore(MAX_CONCURRENT_TASK_QUERIES)
+
+    async def query_task(task: str, number: int) -> T:
+        async with semaphore:
+            other = session.select_task(task)
+            return await query(other, await other.ledger.resolve_task(), number)
+
+    return await gather_all(query_task(*split_round_id(item)) for item in round_ids)
 
 
 async def reserve_without_near_copy(
@@ -364,32 +403,34 @@ async def find_latest_parent_use(session: Session, parent: ModelReference) -> tu
     Also return the rounds of other tasks whose model equals `parent`.
     """
     round_ids = await _list_other_task_rounds(session, await session.ledger.read_barrier(), parent)
-    latest_index = -1
-    for task, number in map(split_round_id, round_ids):
-        ledger = session.ledger.for_task(task)
-        async for state in iterate_child_rounds(ledger, await ledger.resolve_task(), number):
-            if entry := state.find_update(session.home.name):
-                latest_index = max(latest_index, entry.ledger_index)
-    return latest_index, round_ids
+
+    async def find_latest_index(other: Session, head: Head, number: int) -> int:
+        states = iterate_child_rounds(other.ledger, head, number)
+        entries = [state.find_update(session.home.name) async for state in states]
+        return max((entry.ledger_index for entry in entries if entry), default=-1)
+
+    return max(await _query_tasks(session, round_ids, find_latest_index), default=-1), round_ids
 
 
 async def check_other_tasks(
     session: Session, parent: ModelReference, round_ids: list[RoundId], payload: memoryview
 ) -> None:
     """`round_ids` has the rounds of all tasks whose model equals `parent`."""
-    # The member may no longer read the models of the other task.
-    read_parent = partial(read_model, session, parent.round_number)
-    for task, number in map(split_round_id, round_ids):
-        if task == session.ledger.task:
-            continue
-        elements, other = _get_update_elements(session, payload), Session(session.home, task)
-        try:
-            head = await other.ledger.read_barrier()
-            await _check_distances(other, head, number, elements, read_parent)
+    round_ids = [item for item in round_ids if split_round_id(item)[0] != session.ledger.task]
+    if not round_ids:
+        return
+    comparison, read_lock = _Comparison(session, parent, payload), asyncio.Lock()
+
+    async def check_task(other: Session, head: Head, number: int) -> None:
+        updates = [item async for item in _iterate_disclosed_rounds(other, head, number)]
+        # Only one earlier update is in memory at a time.
+        async with read_lock:
+            await comparison.check_disclosed_updates(other, head, updates)
             if head.state.round.parent == ModelReference(number, parent.fingerprint):
-                await _check_reserved_update(other, head, elements, read_parent)
-        finally:
-            await other.close()
+                await comparison.check_reserved_update(other, head)
+
+    await session.ledger.read_barrier()
+    await _query_tasks(session, round_ids, check_task)
 
 
 async def check_near_copies(session: Session, head: Head, payload: memoryview) -> None:
@@ -400,7 +441,6 @@ async def check_near_copies(session: Session, head: Head, payload: memoryview) -
     """
     ledger, parent = session.ledger, head.state.round.parent
     assert parent is not None
-    read_parent = partial(read_model, session, parent.round_number)
     restored = {(item.task, item.restored_round) for item in head.state.all_rollbacks}
     if head.state.round.number > parent.round_number + 1:
         restored.add((ledger.task, parent.round_number))
@@ -409,5 +449,6 @@ async def check_near_copies(session: Session, head: Head, payload: memoryview) -
         round_ids = await ledger.run_query(ModelRoundsQuery(parent.fingerprint), list[RoundId], head)
     for task, number in map(split_round_id, round_ids):
         if task == ledger.task and (task, number) in restored:
-            await _check_distances(session, head, number, _get_update_elements(session, payload), read_parent)
+            updates = [item async for item in _iterate_disclosed_rounds(session, head, number)]
+            await _Comparison(session, parent, payload).check_disclosed_updates(session, head, updates)
     await check_other_tasks(session, parent, round_ids, payload)
