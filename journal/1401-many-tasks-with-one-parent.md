@@ -16,3 +16,4 @@ clients from ever finishing within their timeout of 30 s, while the other tasks 
 **Test.** `test_comparison_with_another_task_opens_no_further_connection_pool` and `test_update_of_another_task_is_read_once_for_each_compared_update`.
 
 **Cost.** Each comparison hashes the payload. A member still reads each of its updates from a shared parent once for each other task.
+On four busy cores, the last of the 15 tasks now got its first model 79 s after the clients were created, with some timeouts, so a shared parent stays slower than in 0.2.
