@@ -657,3 +657,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1381](1381-request-counts-that-followed-time.md) | The bound on validator requests depended on a round's duration | Holds |
 | [1410](1410-validators-replaced-a-trainers-keys.md) | Validators alone replaced a trainer's other keys | Holds |
 | [1411](1411-new-voters-ended-an-auditors-approval.md) | New voters ended the approval of an auditor of version 2 | Holds |
+| [1400](1400-a-lost-region-stayed-unrepaired.md) | A lost region stayed unrepaired in a small store | Holds |
+| [1401](1401-many-tasks-with-one-parent.md) | Tasks with one parent finished no round | Holds |
