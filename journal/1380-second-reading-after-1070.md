@@ -2,7 +2,7 @@
 
 Revises [1070](1070-second-reading-after-the-last-fixes.md).
 
-A model that wrote none of the changes read every hunk of `tests/`, `docs/limits.md` and `docs/promises.md` from 9014770 to 9239a7a, and the eight repairs in the first table of 1070.
+A model that wrote none of the changes read every hunk of `tests/`, `docs/limits.md` and `docs/promises.md` from 9014770 to e34c3d8, and the eight repairs in the first table of 1070.
 Those eight are as strict or stricter. Its own repairs, below and in [1381](1381-request-counts-that-followed-time.md), have had no second reader.
 
 ## Repaired
@@ -26,6 +26,7 @@ Those eight are as strict or stricter. Its own repairs, below and in [1381](1381
 | Repair's share in a burst | 8% of the rate instead of 10% | Under endless traffic, the test is again that of 0.2: 25 to 30% |
 | An unchecked Flower client | 4 calls in 3 rounds instead of 3 | The fourth is the probe, and the count is exact |
 | Roles and disclosures | They add approvals, or sign compared requests | New rules require both, and have their own tests |
+| Declarations by validators | Three tests no longer expect them to leave the slots of a spare member | That rule left a lost region unrepaired ([1400](1400-a-lost-region-stayed-unrepaired.md)). New tests assert that such nodes return without a wait, and a node's own declaration keeps the rule |
 | Erased uploads without a sender | In a closed round, an uncertified upload of the same member without a fingerprint is now deleted too | The trash has the same rule, and a new test lists the files that must stay |
 
 ## As strict
