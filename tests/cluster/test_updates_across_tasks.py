@@ -206,7 +206,7 @@ def test_reservations_of_one_home_exclude_each_other(cluster):
     assert events == ["first", "first", "second", "second"]
 
 
-def submit_from_copy_before_next_record(cluster, directory, tensors):
+def submit_from_copy_before_next_record(cluster, directory, tensors, **options):
     """A copy of the home saves `tensors` in `second` while a record for `default` is on its way."""
     copy_home(cluster.get_home(MEMBER), directory)
     ledger = cluster.get_client(MEMBER, "default").session.ledger
@@ -214,7 +214,8 @@ def submit_from_copy_before_next_record(cluster, directory, tensors):
 
     def submit_from_copy():
         with Client(directory, task="second") as copy:
-            copy.submit_update(pending_updates.pop(), parent=copy.get_model(timeout=TIMEOUT), timeout=TIMEOUT)
+            parent = copy.get_model(timeout=TIMEOUT)
+            copy.submit_update(pending_updates.pop(), parent=parent, timeout=TIMEOUT, **options)
 
     async def submit_copy_and_record(record):
         if pending_updates:
@@ -225,8 +226,9 @@ def submit_from_copy_before_next_record(cluster, directory, tensors):
 
 
 def test_near_copies_from_two_copies_of_a_home_are_not_saved_in_two_tasks(cluster, tmp_path):
+    """The copy does not look for simultaneous uploads, so only the ledger orders the two updates."""
     update, near_copy = create_near_copies(cluster, tmp_path / "model")
-    with submit_from_copy_before_next_record(cluster, tmp_path / "home", near_copy):
+    with submit_from_copy_before_next_record(cluster, tmp_path / "home", near_copy, skip_checks=True):
         assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
     assert read_head(cluster).state.round.find_update(MEMBER) is None
 

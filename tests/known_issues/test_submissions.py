@@ -4,9 +4,9 @@ from unittest import mock
 
 import pytest
 
-from fedvault import RefusedError, UnavailableError
+from fedvault import Client, RefusedError, UnavailableError
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT
+from tests.cluster.harness import TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
@@ -85,3 +85,27 @@ def test_home_without_a_sketch_submits_while_its_earlier_input_is_unreadable(clu
     except UnavailableError as error:
         assert "waiting to compare" in str(error)
         raise KnownIssueError("the submission waits for the holders") from error
+
+
+@known_issue
+def test_member_submits_another_update_after_a_later_task_saves_a_near_copy_of_its_reserved_one(
+    cluster, tmp_path
+):
+    cluster.run_round().save(tmp_path / "model")
+    update, client = cluster.create_update(MEMBER, 2), cluster.get_client(MEMBER, "default")
+    parent = client.get_model(timeout=TIMEOUT)
+    copy_home(cluster.get_home(MEMBER), tmp_path / "home")
+    with (
+        mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError),
+        pytest.raises(CrashError),
+    ):
+        client.submit_update(update, parent=parent, timeout=TIMEOUT)
+    create_task(cluster, "second", model=tmp_path / "model")
+    near_copy = {name: values * (1 + 2**-20) for name, values in update.items()}
+    with Client(tmp_path / "home", task="second") as copy:
+        copy.submit_update(near_copy, parent=copy.get_model(timeout=TIMEOUT), timeout=TIMEOUT)
+    try:
+        client.submit_update(cluster.create_update(MEMBER, 3), parent=parent, timeout=TIMEOUT)
+    except RefusedError as error:
+        assert error.code == "conflict" and "nearly equals" in str(error)
+        raise KnownIssueError("the reserved update can be neither submitted nor replaced") from error

@@ -305,6 +305,15 @@ async def _fetch_reserved_update(session: Session, stored: StoredUpdate) -> memo
             await asyncio.sleep(READ_RETRY_SECONDS)
 
 
+async def _fetch_pending_update(session: Session, stored: StoredUpdate) -> memoryview | None:
+    """Return None if `stored` is unreadable, because a validator may have named other holders."""
+    try:
+        payload = (await fetch_interrupted_update(session, stored)).payload
+    except (InvalidBlobError, IntegrityError, UnavailableError, RefusedError):
+        return None
+    return payload if _matches_spec(session, payload) else None
+
+
 class _Comparison:
     """Compares `payload` with the member's earlier updates from `parent`.
 
@@ -343,6 +352,13 @@ class _Comparison:
         if reservation and (stored := reservation.stored):
             fetch_earlier = partial(_fetch_reserved_update, session, stored)
             await self._compare_update(session, head, current, stored.statement.fingerprint, fetch_earlier)
+
+    async def check_pending_update(self, session: Session, head: Head, stored: StoredUpdate) -> None:
+        """Compare with another home's upload for the open round of the session's task."""
+        fetch_earlier = partial(_fetch_pending_update, session, stored)
+        await self._compare_update(
+            session, head, head.state.round, stored.statement.fingerprint, fetch_earlier
+        )
 
     async def check_disclosed_updates(
         self, session: Session, head: Head, updates: list[tuple[RoundState, bytes]]
@@ -431,6 +447,17 @@ async def check_other_tasks(
 
     await session.ledger.read_barrier()
     await _query_tasks(session, round_ids, check_task)
+
+
+async def check_pending_updates(
+    session: Session, head: Head, parent: ModelReference, payload: memoryview, updates: list[StoredUpdate]
+) -> None:
+    """Compare `payload` with `updates`, which are uploads on `parent` for other tasks' rounds at `head`."""
+    comparison = _Comparison(session, parent, payload)
+    for stored in updates:
+        other = session.select_task(task := stored.statement.task)
+        await other.ledger.resolve_task()
+        await comparison.check_pending_update(other, head.for_task(task), stored)
 
 
 async def check_near_copies(session: Session, head: Head, payload: memoryview) -> None:

@@ -19,12 +19,13 @@ from fedvault.client.parents import (
     check_trained,
     find_round_of_parent,
 )
-from fedvault.client.reservations import reserve_at_validators
+from fedvault.client.reservations import RESERVATION_STAGE, reserve_at_validators
 from fedvault.client.results import Certificate
 from fedvault.client.saved_updates import confirm_saved
 from fedvault.client.session import Session
 from fedvault.client.signed_updates import SignedUpdate, encode_update
 from fedvault.client.signing_keys import check_member_home, load_decryption_secret, load_submit_key
+from fedvault.client.simultaneous_uploads import check_simultaneous_uploads
 from fedvault.client.submission_steps import (
     Step,
     SubmissionState,
@@ -37,6 +38,7 @@ from fedvault.client.updates import NewUpdate, Origin
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import list_holders
 from fedvault.formats.blocks import RecordProof
+from fedvault.formats.requests import StoredUpload
 from fedvault.formats.state import UpdateEntry
 from fedvault.home.signing_log import (
     Reservation,
@@ -57,7 +59,6 @@ from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import InvalidBlobError
 
 UPLOAD_RETRY_SECONDS = 0.5
-RESERVATION_STAGE = "waiting for a quorum of validators to reserve the round"
 
 
 def _find_key_error(session: Session, head: Head) -> FedvaultError | None:
@@ -235,6 +236,9 @@ class Submission:
         home, fingerprint, is_new = self.session.home, self.update.fingerprint, False
         holders = list_holders(item for _, item in sorted(signed.upload.receipts.items()))
         stored = StoredUpdate(signed.encoded.statement, holders, signed.encoded.reference)
+        upload, parent = StoredUpload(signed.authorization, holders), self.head.state.round.parent
+        assert parent is not None
+        await check_simultaneous_uploads(self.session, upload, parent, self.update.payload)
 
         def write_reservation() -> None:
             nonlocal is_new

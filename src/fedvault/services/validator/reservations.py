@@ -9,7 +9,8 @@ from typing import TypeAlias
 from fedvault.consensus.events import RoundReserved
 from fedvault.errors import DurabilityError, FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.encoding import decode, encode
-from fedvault.formats.requests import ReserveRound
+from fedvault.formats.requests import ReserveRound, StoredUpload
+from fedvault.formats.statements import SignedStatement
 from fedvault.ledger.authorization import check_round_open, check_sender
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.copies import check_no_copy
@@ -42,10 +43,12 @@ class Reservations:
             logger.warning("ignoring the reservations in %s: %s", path, error)
         self._fingerprints = dict(self._stored)
         self._rounds: set[tuple[str, int]] = set()
+        # By member and task. Only progress depends on these, so they need not outlast a restart.
+        self._uploads: dict[str, dict[str, StoredUpload]] = {}
 
-    async def reserve_round(self, sender: bytes, request: ReserveRound) -> bool:
-        """Return whether no other fingerprint is reserved. Raise RefusedError if `sender` may not reserve."""
-        signed, statement = request.signed, request.signed.statement
+    def _authorize_slot(self, sender: bytes, signed: SignedStatement) -> Slot:
+        """Return the slot of `signed`. Raise RefusedError if `sender` may not reserve it for that update."""
+        statement = signed.statement
         head = self._ledger.head.for_task(statement.task)
         member = head.config.get_trainer(statement.member)
         identity = head.config.identities.get(sender)
@@ -55,7 +58,31 @@ class Reservations:
         check_round_open(head.state.round, statement.round_number)
         # The ledger would refuse the update, and a reservation would keep the member from submitting another.
         check_no_copy(self._ledger.tables, head.config, head.state.round, statement.fingerprint)
-        slot = statement.task, statement.round_number, statement.member
+        return statement.task, statement.round_number, statement.member
+
+    def register_upload(self, sender: bytes, upload: StoredUpload) -> list[StoredUpload] | None:
+        """Return the reply to a RegisterUpload. Raise RefusedError as `reserve_round` does."""
+        statement = upload.signed.statement
+        reserved = self._fingerprints.get(self._authorize_slot(sender, upload.signed))
+        open_rounds = {item.round_id for item in self._ledger.head.state.current_rounds.values()}
+        uploads = self._uploads[statement.member] = {
+            task: item
+            for task, item in self._uploads.get(statement.member, {}).items()
+            if item.signed.statement.round_id in open_rounds
+        }
+        if reserved in (None, statement.fingerprint):
+            uploads[statement.task] = upload
+        if reserved == statement.fingerprint:
+            return None
+        return [
+            item
+            for task, item in uploads.items()
+            if task != statement.task and item.signed.statement.parent == statement.parent
+        ]
+
+    async def reserve_round(self, sender: bytes, request: ReserveRound) -> bool:
+        """Return whether no other fingerprint is reserved. Raise RefusedError if `sender` may not reserve."""
+        statement, slot = request.signed.statement, self._authorize_slot(sender, request.signed)
         if self._fingerprints.get(slot, statement.fingerprint) != statement.fingerprint:
             return False
         self._add_event(RoundReserved(statement.round_id, statement.member))

@@ -69,6 +69,7 @@ CHECK_SECONDS_PER_BYTE = 1e-6
 _DeferredRequest = (
     requests.SubmitRecord
     | requests.ReserveRound
+    | requests.RegisterUpload
     | requests.ReportAbsence
     | requests.ReportOverdue
     | requests.ProbeOwnServers
@@ -307,6 +308,9 @@ class Validator:
                 case requests.ReserveRound(min_height=min_height):
                     await self._queries.wait_for_height(min_height)
                     return await self._reservations.reserve_round(sender, request)
+                case requests.RegisterUpload(upload, min_height):
+                    await self._queries.wait_for_height(min_height)
+                    return self._reservations.register_upload(sender, upload)
                 case requests.ReportAbsence() | requests.ReportOverdue():
                     return await self._absences.answer_report(sender, request)
                 case requests.ProbeOwnServers(timeout_ms):

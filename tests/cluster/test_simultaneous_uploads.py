@@ -1,0 +1,65 @@
+"""A near copy from another copy of the home is refused before it reserves its round."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from fedvault import Client, RefusedError
+from tests.cluster.harness import TIMEOUT, copy_home
+from tests.cluster.task_support import create_task
+from tests.support.interrupted_submissions import CrashError
+
+MEMBER = "member-00"
+
+
+def submit_update(client, tensors):
+    return client.submit_update(tensors, parent=client.get_model(timeout=TIMEOUT), timeout=TIMEOUT)
+
+
+@pytest.fixture
+def update(cluster, tmp_path):
+    """An update for the parent that `default` and `second` share. The home has two copies in `tmp_path`."""
+    cluster.run_round().save(tmp_path / "model")
+    create_task(cluster, "second", model=tmp_path / "model")
+    for name in ("copy", "fresh"):
+        copy_home(cluster.get_home(MEMBER), tmp_path / name)
+    return cluster.create_update(MEMBER, 2)
+
+
+def assert_near_copy_refused(client, update):
+    with pytest.raises(RefusedError, match="nearly equals that of round 2, which can become") as caught:
+        submit_update(client, {name: values * (1 + 2**-20) for name, values in update.items()})
+    assert caught.value.code == "replay"
+
+
+def test_copy_of_a_home_submits_a_retrained_update_after_its_near_copy_is_refused(cluster, tmp_path, update):
+    client, certificates = cluster.get_client(MEMBER, "default"), []
+    submit_record = client.session.ledger.submit_record
+
+    def submit_from_copy():
+        with Client(tmp_path / "copy", task="second") as copy:
+            assert_near_copy_refused(copy, update)
+            certificates.append(submit_update(copy, cluster.create_update(MEMBER, 3)))
+
+    async def submit_copy_and_record(record):
+        if not certificates:
+            await asyncio.to_thread(submit_from_copy)
+        return await submit_record(record)
+
+    with mock.patch.object(client.session.ledger, "submit_record", submit_copy_and_record):
+        assert submit_update(client, update).round_number == 2
+    assert [item.round_number for item in certificates] == [1]
+
+
+def test_refused_near_copy_does_not_block_the_reserved_update_in_a_fresh_home(cluster, tmp_path, update):
+    client = cluster.get_client(MEMBER, "default")
+    with (
+        mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError),
+        pytest.raises(CrashError),
+    ):
+        submit_update(client, update)
+    with Client(tmp_path / "copy", task="second") as copy:
+        assert_near_copy_refused(copy, update)
+    with Client(tmp_path / "fresh", task="default") as fresh:
+        assert submit_update(fresh, update).round_number == 2
