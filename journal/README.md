@@ -659,3 +659,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1411](1411-new-voters-ended-an-auditors-approval.md) | New voters ended the approval of an auditor of version 2 | Holds |
 | [1400](1400-a-lost-region-stayed-unrepaired.md) | A lost region stayed unrepaired in a small store | Holds |
 | [1401](1401-many-tasks-with-one-parent.md) | Tasks with one parent finished no round | Holds |
+| [1412](1412-a-refused-near-copy-kept-its-reservation.md) | A refused near copy kept its reservation | Holds |
+| [1413](1413-participants-of-a-small-task-block-a-suspension.md) | The participants of a small task can block a suspension | Holds |
