@@ -1,6 +1,9 @@
 """An optimizer's copies of the weights follow each parent, wherever they are, or the update is refused."""
 
+import gc
+from functools import partial
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -9,19 +12,15 @@ pytest.importorskip("peft")
 
 import numpy as np
 import torch
-from flwr.client import NumPyClient
+from torch.nn.utils import parameters_to_vector
 
 from fedvault import InvalidInputError
-from fedvault.adapters.peft_models import get_adapter_parameters, load_adapter_tensors
-from fedvault.integrations.flower import run_flower_client
-from tests.cluster.harness import TIMEOUT
+from fedvault.adapters.peft_models import get_adapter_parameters
+from fedvault.integrations.optimizers import find_unmanaged_tensors
 from tests.integrations import training
 from tests.integrations.tasks import MEMBER
-from tests.integrations.trainers import copy_adapter, create_trainer
-
-LEARNING_RATE, STEP_COUNT = 1e-4, 4
-# Adam moves an element by about LEARNING_RATE in each step. The peers move it by about 0.02 in each round.
-MAX_DISTANCE = 20 * LEARNING_RATE
+from tests.integrations.trainers import create_trainer
+from tests.integrations.wrapper_client import LEARNING_RATE, MAX_DISTANCE, WrapperClient
 
 
 @pytest.fixture(scope="module")
@@ -97,6 +96,57 @@ class HiddenOptimizerWrapper(Wrapper):
         return self.parts.optimizer.state[parameter]
 
 
+class HookedWrapper(ConstructorStateWrapper):
+    """Has torch's step hooks, unlike the other wrappers."""
+
+    def __init__(self, parameters):
+        torch.optim.Optimizer.__init__(self, parameters, {})
+        super().__init__(parameters)
+
+
+class FlatWrapper(Wrapper):
+    """Keeps the concatenation of all weights in an attribute."""
+
+    def get_vector(self):
+        return vars(self).setdefault("vector", parameters_to_vector(self.param_groups[0]["params"]).detach())
+
+    def get_copy(self, parameter):
+        parameters = self.param_groups[0]["params"]
+        parts = self.get_vector().split([item.numel() for item in parameters])
+        return dict(zip(parameters, parts, strict=True))[parameter].view_as(parameter)
+
+
+class FlatStateWrapper(FlatWrapper):
+    def get_vector(self):
+        return self.state.setdefault("vector", parameters_to_vector(self.param_groups[0]["params"]).detach())
+
+
+class FlatEntryWrapper(Wrapper):
+    def get_copy(self, parameter):
+        entries = self.get_entries(parameter)
+        return entries.setdefault("slow", parameter.detach().flatten().clone()).view_as(parameter)
+
+
+class MasterWeights:
+    """Trains copies of the parameters, as mixed-precision optimizers do."""
+
+    def __init__(self, parameters):
+        self.masters = {parameter: parameter.detach().double() for parameter in parameters}
+        self.inner = torch.optim.AdamW(self.masters.values(), LEARNING_RATE)
+
+    def zero_grad(self):
+        for parameter in self.masters:
+            parameter.grad = None
+
+    @torch.no_grad()
+    def step(self):
+        for parameter, master in self.masters.items():
+            master.grad = parameter.grad.double()
+        self.inner.step()
+        for parameter, master in self.masters.items():
+            parameter.copy_(master)
+
+
 class PlainWrapper:
     """Not a subclass of Optimizer. It creates its copies in the constructor, outside any state."""
 
@@ -112,31 +162,6 @@ class PlainWrapper:
         self.inner.step()
         for parameter, copy in self.copies.items():
             parameter.copy_(copy.lerp_(parameter, 0.5))
-
-
-class WrapperClient(NumPyClient):
-    """With `is_kept`, one optimizer trains all rounds. Otherwise each call creates one, which stays alive."""
-
-    def __init__(self, task, create_optimizer, is_kept=True):
-        self.task, self.model = task, training.load_tiny_model()
-        self.names = list(copy_adapter(self.model, task.spec))
-        self.create_optimizer = lambda: create_optimizer(get_adapter_parameters(self.model))
-        self.optimizer, self.used_optimizers = self.create_optimizer() if is_kept else None, []
-
-    def fit(self, parameters, config):
-        load_adapter_tensors(self.model, dict(zip(self.names, parameters, strict=True)))
-        optimizer = self.optimizer or self.create_optimizer()
-        self.used_optimizers.append(optimizer)
-        for _ in range(STEP_COUNT):
-            rows = torch.randint(8, (2, 8))
-            optimizer.zero_grad()
-            self.model(input_ids=rows, labels=rows).loss.backward()
-            optimizer.step()
-        return list(copy_adapter(self.model, self.task.spec).values()), 1, {}
-
-    def run_rounds(self, last_round=None):
-        options = {"task": self.task.name, "last_round": last_round, "timeout": TIMEOUT}
-        run_flower_client(self, self.task.home, tensor_names=self.names, **options)
 
 
 def run_flower(task, directory, create_optimizer):
@@ -193,7 +218,17 @@ def test_new_process_keeps_the_state_of_a_constructor_after_a_rollback(create_ta
 
 
 @pytest.mark.parametrize("run_script", [run_callback, run_flower])
-@pytest.mark.parametrize("wrapper", [GroupWrapper, SharedStateWrapper, HiddenOptimizerWrapper])
+@pytest.mark.parametrize(
+    "wrapper",
+    [
+        GroupWrapper,
+        SharedStateWrapper,
+        HiddenOptimizerWrapper,
+        FlatWrapper,
+        FlatStateWrapper,
+        FlatEntryWrapper,
+    ],
+)
 def test_copies_that_cannot_follow_are_refused(create_task, tmp_path, run_script, wrapper):
     task = create_task(last_round=2)
     with task.run_responding_peers(), pytest.raises(InvalidInputError, match=r"outside optimizer\.state"):
@@ -221,3 +256,111 @@ def test_distant_copies_that_a_restarted_client_has_loaded_are_cleared(create_ta
     with task.run_responding_peers():
         client.run_rounds()
     assert_trained_from_parents(task, [1])
+
+
+@pytest.mark.parametrize("wrapper", [FlatWrapper, FlatStateWrapper, SharedStateWrapper])
+def test_copies_of_an_optimizer_that_each_call_creates_are_accepted(create_task, wrapper):
+    task = create_task(last_round=2)
+    with task.run_responding_peers():
+        WrapperClient(task, wrapper, is_kept=False).run_rounds()
+    assert_trained_from_parents(task, [1, 2])
+
+
+def test_flattened_gradient_history_of_lbfgs_is_accepted():
+    model = training.load_tiny_model()
+    parameters, rows = get_adapter_parameters(model), torch.arange(8)[None]
+    optimizer = torch.optim.LBFGS(parameters, max_iter=3)
+
+    def compute_loss():
+        optimizer.zero_grad()
+        (loss := model(input_ids=rows, labels=rows).loss).backward()
+        return loss
+
+    optimizer.step(compute_loss)
+    assert len(optimizer.state[parameters[0]]["d"]) == len(parameters_to_vector(parameters))
+    assert list(find_unmanaged_tensors(optimizer, parameters, model.parameters())) == []
+
+
+def test_master_weights_are_accepted_only_if_they_begin_as_the_received_weights(create_task):
+    task = create_task(last_round=3)
+    with task.run_responding_peers():
+        WrapperClient(task, MasterWeights, is_kept=False).run_rounds(2)
+        with pytest.raises(InvalidInputError, match="AdamW trains master weights"):
+            WrapperClient(task, MasterWeights).run_rounds()
+    assert_trained_from_parents(task, [1, 2])
+    assert task.client.get_round(3).updates == []
+
+
+def test_copy_outside_the_entries_of_parameters_is_refused_after_a_large_round(create_task):
+    task = create_task(last_round=2)
+    client = WrapperClient(task, SharedStateWrapper)
+    fit = client.fit
+
+    def fit_with_distant_copies(parameters, config):
+        for entries in client.optimizer.state.get("copies", {}).values():
+            entries["slow"].add_(10)
+        return fit(parameters, config)
+
+    client.fit = fit_with_distant_copies
+    with task.run_responding_peers(), pytest.raises(InvalidInputError, match=r"SharedStateWrapper\.state"):
+        client.run_rounds()
+    assert task.client.get_round(2).updates == []
+
+
+class ConstructingClient(WrapperClient):
+    """Constructs its optimizer in each call, with other weights than it then loads."""
+
+    def fit(self, parameters, config):
+        for parameter in get_adapter_parameters(self.model):
+            torch.nn.init.normal_(parameter)
+        self.optimizer = self.create_optimizer()
+        return super().fit(parameters, config)
+
+
+def create_adagrad(parameters):
+    return torch.optim.Adagrad(parameters, LEARNING_RATE, initial_accumulator_value=0.1)
+
+
+@pytest.mark.parametrize("create_optimizer", [ConstructorStateWrapper, HookedWrapper, create_adagrad])
+def test_state_of_a_constructor_that_precedes_the_load_is_kept(create_task, caplog, create_optimizer):
+    task = create_task(last_round=2)
+    with task.run_responding_peers():
+        ConstructingClient(task, create_optimizer, is_kept=False).run_rounds()
+    assert_trained_from_parents(task, [1, 2])
+    assert "state is cleared" not in caplog.text
+
+
+def test_hooked_wrapper_of_a_new_process_keeps_its_copies_after_a_rollback(create_task):
+    task = create_task(last_round=3)
+    with task.run_responding_peers():
+        WrapperClient(task, Wrapper).run_rounds(1)
+        task.roll_back(0)
+        ConstructingClient(task, HookedWrapper, is_kept=False).run_rounds()
+    assert_trained_from_parents(task, [3])
+
+
+def test_heap_search_count_does_not_grow_with_the_optimizer_count(create_task):
+    def create_layer_optimizers(parameters):
+        items = [torch.optim.AdamW([parameter], LEARNING_RATE) for parameter in parameters]
+        return SimpleNamespace(
+            step=lambda: [item.step() for item in items],
+            zero_grad=lambda: [item.zero_grad() for item in items],
+        )
+
+    search_counts = []
+    for create_optimizer in (partial(torch.optim.AdamW, lr=LEARNING_RATE), create_layer_optimizers):
+        task = create_task(last_round=1)
+        client = WrapperClient(task, create_optimizer)
+        fit = client.fit
+
+        def count_searches(parameters, config, fit=fit):
+            with mock.patch.object(gc, "get_referrers", wraps=gc.get_referrers) as search:
+                result = fit(parameters, config)
+            search_counts.append(search.call_count)
+            return result
+
+        client.fit = count_searches
+        with task.run_responding_peers():
+            client.run_rounds()
+        assert_trained_from_parents(task, [1])
+    assert search_counts[1] == search_counts[0] > 0

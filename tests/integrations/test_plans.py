@@ -306,3 +306,22 @@ def test_change_of_the_arguments_after_the_construction_applies(create_task, tmp
     with task.run_responding_peers():
         trainer.train()
     assert [group["lr"] for group in recorder.groups] == pytest.approx([2e-4] * 2)
+
+
+def test_trainer_that_assigns_the_arguments_again_follows_the_plan(create_task, tmp_path):
+    task, arguments = create_task(last_round=3), create_script_arguments(tmp_path)
+    trainer, recorder = create_trainer_with_arguments(task, arguments)
+    # As the constructor of a subclass does after Trainer.__init__.
+    trainer.args = arguments
+    with task.run_responding_peers():
+        trainer.train()
+    assert len(recorder.groups) == 6
+    assert arguments.max_steps == 4
+
+
+def test_change_of_the_output_directory_applies_to_save_model(create_task, tmp_path):
+    arguments = create_script_arguments(tmp_path)
+    trainer, _ = create_trainer_with_arguments(create_task(), arguments)
+    arguments.output_dir = str(tmp_path / "final")
+    trainer.save_model()
+    assert (tmp_path / "final" / "adapter_config.json").exists()

@@ -8,6 +8,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import chain
 from pathlib import PurePath
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
@@ -81,7 +82,7 @@ def create_unmanaged_error(name: str) -> InvalidInputError:
     return InvalidInputError(
         f"{name} has tensors with the adapter's shapes outside optimizer.state, or uses a global variable "
         "that has, so they would not follow the global model or a rollback. Keep them in "
-        "optimizer.state[parameter]"
+        "optimizer.state[parameter], not flattened"
     )
 
 
@@ -133,47 +134,99 @@ def _list_references(item: Any) -> list[Any]:
     return gc.get_referents(item)
 
 
-def _find_matrices(value: Any) -> list[Any]:
-    """Return the matrices that `value` refers to, directly or not."""
+def _find_tensors(value: Any) -> list[Any]:
+    """Return the vectors and matrices that `value` refers to, directly or not."""
     found, seen_ids = [value], {id(value)}
     for item in found:
         references = {id(child): child for child in _list_references(item) if id(child) not in seen_ids}
         found += references.values()
         seen_ids.update(references)
     tensors = (item for item in found if type(item) in _PLAIN_TENSOR_TYPES)
-    return [tensor for tensor in tensors if tensor.ndim > 1 and tensor.layout == torch.strided]
+    return [tensor for tensor in tensors if tensor.ndim and tensor.layout == torch.strided]
+
+
+class WeightLayouts:
+    """The forms in which `optimizer` can hold a copy of the adapter's `parameters`.
+
+    Those are a matrix, a flattened matrix, and the concatenation of a group, of all groups or of the adapter.
+    """
+
+    def __init__(self, optimizer: Any, parameters: Sequence[Any]) -> None:
+        self._parts_by_shape: dict[tuple[int, ...], list[Sequence[Any]]] = defaultdict(list)
+        for matrix in (item for item in parameters if item.ndim > 1):
+            self._parts_by_shape[matrix.shape].append([matrix])
+            self._parts_by_shape[(matrix.numel(),)].append([matrix])
+        adapter = set(parameters)
+        groups = [[item for item in group["params"] if item in adapter] for group in _get_groups(optimizer)]
+        for parts in (parameters, list(chain(*groups)), *groups):
+            if len(parts) > 1:
+                self._parts_by_shape[(sum(item.numel() for item in parts),)].append(parts)
+
+    def list_sources(self, tensor: Any) -> list[Sequence[Any]]:
+        """Return each sequence of parameters that `tensor` has the shape for."""
+        return self._parts_by_shape.get(tensor.shape, []) if tensor.is_floating_point() else []
+
+    def is_near_weights(self, tensor: Any) -> bool:
+        return any(_is_copy([tensor], [_concatenate_tensors(parts)]) for parts in self.list_sources(tensor))
+
+    def find_equal_weights(self, tensor: Any) -> Sequence[Any]:
+        """Return the parameters that equal `tensor` in their dtype or in its own, if any."""
+        values = tensor.detach().flatten()
+        for parts in self.list_sources(tensor):
+            weights = _concatenate_tensors(parts)
+            if torch.equal(values, weights.to(values)) or torch.equal(values.to(weights), weights):
+                return parts
+        return ()
+
+
+def _concatenate_tensors(tensors: Sequence[Any]) -> Any:
+    vectors = [tensor.detach().flatten().to(tensors[0].device) for tensor in tensors]
+    return torch.cat(vectors) if len(vectors) > 1 else vectors[0]
 
 
 def find_unmanaged_tensors(
-    optimizer: Any, parameters: Sequence[Any], model_tensors: Iterable[Any]
+    optimizer: Any,
+    parameters: Sequence[Any],
+    model_tensors: Iterable[Any],
+    copy_locations: Collection[str] = (),
 ) -> Iterator[tuple[str, Any]]:
     """Yield the location and value of each tensor of `optimizer` that may keep an earlier round's weights.
 
-    Only entries of optimizer.state[parameter] move to each round's parent.
+    Only entries of optimizer.state[parameter] move to each round's parent. `copy_locations` are earlier
+    results, whose tensors count at any distance from the weights.
     """
-    optimizers, shapes = list_optimizers(optimizer), {parameter.shape for parameter in parameters}
+    optimizers, layouts = list_optimizers(optimizer), WeightLayouts(optimizer, parameters)
     optimized = list({tensor for item in optimizers for tensor in get_optimized_tensors(item)})
     managed = [value for _, _, value in list_state_tensors(optimizer, [*parameters, *optimized])]
-    known = {
-        tensor.data_ptr() for tensor in _find_matrices([*parameters, *model_tensors, optimized, managed])
-    }
+    known = {tensor.data_ptr() for tensor in _find_tensors([*parameters, *model_tensors, optimized, managed])}
+    # The gradients can be views of one vector.
+    known |= {tensor.data_ptr() for tensor in _find_tensors([parameter.grad for parameter in parameters])}
+
+    def is_copy(location: str, tensor: Any) -> bool:
+        if location in copy_locations:
+            return bool(layouts.list_sources(tensor))
+        return layouts.is_near_weights(tensor)
+
     for item in optimizers:
         # A rollback clears the rest of the state, such as projections, but no copy in it would move.
-        for tensor in _find_matrices(get_state(item)):
-            is_new = tensor.data_ptr() not in known
-            if is_new and any(
-                _is_copy([tensor], [other]) for other in parameters if other.shape == tensor.shape
-            ):
-                yield f"{type(item).__name__}.state", tensor
+        location = f"{type(item).__name__}.state"
+        for tensor in _find_tensors(get_state(item)):
+            if tensor.data_ptr() not in known and is_copy(location, tensor):
+                yield location, tensor
             known.add(tensor.data_ptr())
+    element_count = sum(parameter.numel() for parameter in parameters)
     for item in optimizers:
         # A hook may keep an average of the weights. HookMonitor checks that it changes none.
         attributes = {name: value for name, value in vars(item).items() if name not in HOOK_ATTRIBUTES}
         members = [entry for namespace in _list_namespaces(type(item)) for entry in namespace.items()]
         for name, value in [("step", type(item).step), *members, *attributes.items()]:
-            for tensor in _find_matrices(value):
-                if tensor.shape in shapes and tensor.data_ptr() not in known:
-                    yield f"{type(item).__name__}.{name}", tensor
+            location = f"{type(item).__name__}.{name}"
+            for tensor in _find_tensors(value):
+                if tensor.data_ptr() in known or not layouts.list_sources(tensor):
+                    continue
+                # A shorter vector can have the length of a flattened matrix by chance.
+                if tensor.ndim > 1 or len(tensor) == element_count or is_copy(location, tensor):
+                    yield location, tensor
 
 
 def _is_optimizer_type(owner: type) -> bool:
@@ -236,6 +289,25 @@ def _reset_untrained_state(optimizer: Any) -> bool:
     return True
 
 
+def is_unstepped(optimizer: Any, ignored_values: Iterable[Any]) -> bool:
+    """Return whether the states show that `optimizer` has taken no step, apart from `ignored_values`.
+
+    They must have only zeros, and at least one, unless an optimizer that creates moments has an empty state.
+    """
+    items, ignored_ids = list_optimizers(optimizer), set(map(id, ignored_values))
+    leaves = (value for item in items for _, value in _flatten_entries("", list(get_state(item).values())))
+    values = [value for value in leaves if id(value) not in ignored_ids]
+    if values:
+        return all(map(_is_zero, values))
+    groups = (
+        group
+        for item in items
+        if not _list_wrapped_optimizers(item) and not get_state(item)
+        for group in _get_groups(item)
+    )
+    return any(group.get("betas") or group.get("momentum") for group in groups)
+
+
 def _is_zero(value: Any) -> bool:
     if type(value) in _PLAIN_TENSOR_TYPES:
         return value.layout == torch.strided and not value.any()
@@ -281,22 +353,22 @@ class VisitedStates:
 def clear_state_at_first_step() -> Iterator[Callable[[Any], None]]:
     """Clear the state of each optimizer that the body runs on this thread, before its first step.
 
-    That includes its wrappers. The body may call the result with an optimizer to clear it earlier.
+    That includes its wrappers. The body may call the result with an outermost optimizer to clear it earlier.
     """
     cleared = VisitedStates()
 
     def clear_once(optimizer: Any) -> None:
+        for item in cleared.select_new([optimizer]):
+            clear_state(item)
+
+    def clear_wrappers(optimizer: Any) -> None:
         if not cleared.has_visited(optimizer):
-            for item in cleared.select_new(find_wrappers(optimizer)):
-                clear_state(item)
+            wrappers = [item for item in find_outermost_optimizers() if optimizer in list_optimizers(item)]
+            for item in wrappers or [optimizer]:
+                clear_once(item)
 
-    with register_thread_hook(clear_once):
+    with register_thread_hook(clear_wrappers):
         yield clear_once
-
-
-def find_wrappers(optimizer: Any) -> list[Any]:
-    """Return the outermost optimizers that wrap `optimizer`, or else `optimizer`."""
-    return [item for item in find_outermost_optimizers() if optimizer in list_optimizers(item)] or [optimizer]
 
 
 def has_evaluation_weights(optimizer: Any) -> bool:

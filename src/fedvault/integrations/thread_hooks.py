@@ -20,12 +20,15 @@ def call_thread_hooks(optimizer: Any, *arguments: Any) -> None:
 
 @contextmanager
 def register_thread_hook(hook: Callable[[Any], None]) -> Iterator[None]:
-    """Call `hook` with the optimizer before each step that the body runs on this thread."""
+    """Call `hook` with the optimizer before each step that the body runs on this thread.
+
+    The hooks of inner contexts run first.
+    """
     with _registration_lock:
         if call_thread_hooks not in list(_global_optimizer_pre_hooks.values()):
             register_optimizer_step_pre_hook(call_thread_hooks)
     previous = getattr(_thread_state, "hooks", ())
-    _thread_state.hooks = (*previous, hook)
+    _thread_state.hooks = (hook, *previous)
     try:
         yield
     finally:

@@ -22,6 +22,10 @@ _UNBOUNDED_ROUND_COUNT = 10**9
 _REPLACED_NAMES = (*_SCHEDULE_TYPES, *OPTIMIZER_TYPES, "max_steps", "num_train_epochs")
 # The attribute of a Trainer's copy of the arguments that has the script's values of _REPLACED_NAMES.
 _SCRIPT_VALUES_ATTRIBUTE = "_fedvault_script_values"
+_ENTRY_METHOD_NAMES = (
+    *("train", "evaluate", "predict", "get_train_dataloader", "get_eval_dataloader", "get_test_dataloader"),
+    *("save_model", "save_state", "save_metrics", "create_model_card", "push_to_hub"),
+)
 _CONSTRUCTOR_HINT = "pass the callback as Trainer(..., callbacks=[callback]) instead of with add_callback"
 
 _logger = logging.getLogger(__name__)
@@ -81,7 +85,8 @@ def find_trainer(state: Any) -> Any:
 def copy_arguments(args: Any, state: Any) -> Any:
     """Give the Trainer of `state` a copy of `args` for the plan's values, and return it.
 
-    The script may pass `args` to other Trainers. Its later changes of `args` apply at the next Trainer.train.
+    The script may pass `args` to other Trainers. Its later changes of `args` apply at the next call of a
+    method in _ENTRY_METHOD_NAMES.
     """
     for name, value in getattr(args, _SCRIPT_VALUES_ATTRIBUTE, {}).items():
         if getattr(args, name) != value:
@@ -91,17 +96,25 @@ def copy_arguments(args: Any, state: Any) -> Any:
             )
     if (trainer := find_trainer(state)) is None:
         return args
-    copied, values, train = copy.copy(args), dict(vars(args)), trainer.train
+    copied, values = copy.copy(args), dict(vars(args))
     setattr(copied, _SCRIPT_VALUES_ATTRIBUTE, {name: getattr(args, name) for name in _REPLACED_NAMES})
 
-    @wraps(train)
-    def train_with_changes(*arguments: Any, **options: Any) -> Any:
-        for name, value in vars(args).items():
-            if name not in values or values[name] is not value:
-                vars(copied)[name] = values[name] = value
-        return train(*arguments, **options)
+    def wrap_method(method: Any) -> Any:
+        @wraps(method)
+        def call_with_changes(*arguments: Any, **options: Any) -> Any:
+            for name, value in vars(args).items():
+                if name not in values or values[name] is not value:
+                    vars(copied)[name] = values[name] = value
+            # The constructor of a subclass may assign the script's object again.
+            if trainer.args is args:
+                trainer.args = copied
+            return method(*arguments, **options)
 
-    trainer.args, trainer.train = copied, train_with_changes
+        return call_with_changes
+
+    trainer.args = copied
+    for method_name in _ENTRY_METHOD_NAMES:
+        setattr(trainer, method_name, wrap_method(getattr(trainer, method_name)))
     return copied
 
 

@@ -1,0 +1,39 @@
+"""A Flower client of the tiny model that trains with any optimizer."""
+
+import torch
+from flwr.client import NumPyClient
+
+from fedvault.adapters.peft_models import get_adapter_parameters, load_adapter_tensors
+from fedvault.integrations.flower import run_flower_client
+from tests.cluster.harness import TIMEOUT
+from tests.integrations import training
+from tests.integrations.trainers import copy_adapter
+
+LEARNING_RATE, STEP_COUNT = 1e-4, 4
+# Adam moves an element by about LEARNING_RATE in each step. The peers move it by about 0.02 in each round.
+MAX_DISTANCE = 20 * LEARNING_RATE
+
+
+class WrapperClient(NumPyClient):
+    """With `is_kept`, one optimizer trains all rounds. Otherwise each call creates one, which stays alive."""
+
+    def __init__(self, task, create_optimizer, is_kept=True):
+        self.task, self.model = task, training.load_tiny_model()
+        self.names = list(copy_adapter(self.model, task.spec))
+        self.create_optimizer = lambda: create_optimizer(get_adapter_parameters(self.model))
+        self.optimizer, self.used_optimizers = self.create_optimizer() if is_kept else None, []
+
+    def fit(self, parameters, config):
+        load_adapter_tensors(self.model, dict(zip(self.names, parameters, strict=True)))
+        optimizer = self.optimizer or self.create_optimizer()
+        self.used_optimizers.append(optimizer)
+        for _ in range(STEP_COUNT):
+            rows = torch.randint(8, (2, 8))
+            optimizer.zero_grad()
+            self.model(input_ids=rows, labels=rows).loss.backward()
+            optimizer.step()
+        return list(copy_adapter(self.model, self.task.spec).values()), 1, {}
+
+    def run_rounds(self, last_round=None):
+        options = {"task": self.task.name, "last_round": last_round, "timeout": TIMEOUT}
+        run_flower_client(self, self.task.home, tensor_names=self.names, **options)
