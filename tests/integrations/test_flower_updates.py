@@ -180,6 +180,17 @@ def test_unchecked_client_that_ignores_the_parameters_is_refused(cluster, load_c
     assert_refused(cluster, flower_client, "does not depend", load_count, allow_unchecked_model=True)
 
 
+def test_unchecked_client_that_ignores_the_parameters_is_refused_after_a_missed_round(create_cluster):
+    cluster = create_cluster(rounds={"min_updates": 3, "deadline_seconds": 5})
+    parent = cluster.run_round(cluster.members[1:])
+    # The client's own checkpoint is nearer to the parent than to model 0.
+    arrays = [parent.tensors[name] + np.float32(1e-4) for name in sorted(parent.tensors)]
+    flower_client = ElementwiseClient(None)
+    flower_client.fit = lambda parameters, config: (arrays, 1, {})
+    with pytest.raises(InvalidInputError, match="does not depend"):
+        run_rounds(cluster, flower_client, 1, allow_unchecked_model=True)
+
+
 def test_unchecked_client_whose_updates_are_nearest_to_the_parent_is_called_once_per_round(cluster):
     flower_client = OtherThreadClient()
     run_rounds(cluster, flower_client, 3, allow_unchecked_model=True)

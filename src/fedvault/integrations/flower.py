@@ -174,7 +174,7 @@ class _FlowerMember:
         except FedvaultError as error:
             _logger.warning("cannot read the weights of earlier rounds: %s", error)
             return True
-        return not is_nearest_to_parent(update, start, earlier_weights)
+        return earlier_weights is None or not is_nearest_to_parent(update, start, earlier_weights)
 
     def _order_tensors(self, tensors: Tensors) -> Tensors:
         return {name: tensors[normalize_name(name)] for name in self._tensor_names}

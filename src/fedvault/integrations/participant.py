@@ -163,15 +163,20 @@ class Participant:
             _logger.log(level, "%s, so the optimizer's state is cleared", cause)
         return cause is not None
 
-    def read_earlier_weights(self, parent: Model) -> list[Tensors]:
-        """Return what a new process may have loaded instead of `parent`: model 0 and the member's input."""
+    def read_earlier_weights(self, parent: Model) -> list[Tensors] | None:
+        """Return what a new process may have loaded instead of `parent`: model 0 and the member's input.
+
+        Return None if `parent` has no input of the member, whose latest weights are then unknown.
+        """
         if parent.round_number == 0:
             return []
         member, timeout = self._client.home.name, self._limit_timeout(MOMENTUM_TIMEOUT_SECONDS)
-        weights: list[Tensors] = [self._client.get_model(0, timeout=timeout).tensors]
-        if any(item.member == member for item in parent.manifest.inputs):
-            weights.append(self._client.get_update(parent.round_number, member, timeout=timeout).tensors)
-        return weights
+        if all(item.member != member for item in parent.manifest.inputs):
+            return None
+        return [
+            self._client.get_model(0, timeout=timeout).tensors,
+            self._client.get_update(parent.round_number, member, timeout=timeout).tensors,
+        ]
 
     def read_training_seconds(self) -> float:
         """Return how long the member can train for the current round without interruption."""
