@@ -11,3 +11,5 @@
 **Test.** `test_unchecked_client_that_ignores_the_parameters_is_refused_after_a_missed_round`.
 
 **Cost.** An unchecked client that starts after a round without its input trains twice in its first round.
+
+**Limit.** If the parent nearly equals the member's own input, the comparison can miss such a client for that round. It did in 1 of 4 runs of the script that found this.
