@@ -661,3 +661,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1401](1401-many-tasks-with-one-parent.md) | Tasks with one parent finished no round | Holds |
 | [1412](1412-a-refused-near-copy-kept-its-reservation.md) | A refused near copy kept its reservation | Holds |
 | [1413](1413-participants-of-a-small-task-block-a-suspension.md) | The participants of a small task can block a suspension | Holds |
+| [1420](1420-flattened-copies-and-master-weights.md) | Flattened copies, master weights, and copies under other keys | Holds |
+| [1421](1421-optimizers-that-flower-crashed-or-slowed.md) | Optimizers that the Flower integration crashed or slowed | Holds |
+| [1422](1422-a-trainer-that-assigns-its-arguments.md) | A Trainer that assigns its arguments again | Holds |
+| [1424](1424-an-unchecked-client-after-a-missed-round.md) | An unchecked Flower client after a missed round | Holds |
