@@ -66,6 +66,7 @@ class Upload:
     `send(node, shard_index)` transfers one shard. `receipts` persists across calls of `complete`.
 
     If the nodes pull their shards from elsewhere, `uses_own_link` is False, and all are asked at once.
+    A transfer is hedged `wait_seconds` later than otherwise.
 
     A node's refusal proves nothing, so it only starts `check_refusal` beside the transfers. That ends the
     upload by raising the ledger's reason, if there is one.
@@ -83,6 +84,7 @@ class Upload:
     check_refusal: Callable[[], Awaitable[object]] | None = None
     read_head: Callable[[], Awaitable[Head | None]] | None = None
     renew: Callable[[StorageNode, int], Awaitable[Receipt]] | None = None
+    wait_seconds: float = 0.0
     receipts: dict[int, Receipt] = field(default_factory=dict)
     # By shard index: the nodes whose receipts were discarded since the last call of `complete`.
     _former_holders: dict[int, int] = field(default_factory=dict)
@@ -311,6 +313,7 @@ class Upload:
             size,
             list_sources,
             uses_link=self.uses_own_link,
+            wait_seconds=self.wait_seconds,
             slack_round_trips=SLOW_START_ROUND_TRIPS,
         )
         await wait_for_first(

@@ -1,63 +1,11 @@
 """The upload of a model by an aggregator that gets no further report from its peers."""
 
-import asyncio
-from types import SimpleNamespace
-
 import pytest
 
 from fedvault.errors import RefusedError, UnavailableError
-from fedvault.formats.blobs import Receipt, ReceiptClaim
-from fedvault.formats.encoding import Tag
-from fedvault.remote.transfers import Transfers
-from fedvault.runtime.tasks import ConditionWaiters
-from fedvault.services.aggregator.publication import ModelPublisher
-from tests.support.coordinated_round import Round
 from tests.support.governance import create_key_rotation
-from tests.support.pools import UnmeasuredPool
+from tests.support.model_publication import Publication, list_pull_requests
 from tests.support.virtual_time import run_in_virtual_time
-
-
-class Publication(Round, UnmeasuredPool):
-    """An attested round. It is also the publisher's ledger client and connection pool."""
-
-    def __init__(self):
-        super().__init__()
-        self.close()
-        self.run()
-        self.table, self.refusal, self.uploads = self.tables[0], None, Transfers(self)
-        self.machine = next(
-            item for item in self.committee if self.coordinators[item].model_table is self.table
-        )
-
-    @property
-    def head(self):
-        return self.ledger.head
-
-    async def find_confirmed_head(self):
-        return self.ledger.head
-
-    async def wait_for_head(self, min_height):
-        await asyncio.Event().wait()
-
-    async def submit_record(self, record):
-        return self.consortium.commit(self.ledger, record)
-
-    async def call(self, endpoint, request, reply_type, timeout):
-        await asyncio.sleep(0.01)
-        if self.refusal:
-            raise self.refusal
-        claim = ReceiptClaim(self.table.attested.manifest.model.blob, request.shard_index, 0)
-        return Receipt(0, self.consortium.sign(endpoint.public_key, Tag.RECEIPT, claim))
-
-    def create_publisher(self):
-        home = SimpleNamespace(name=self.machine.organization, genesis=self.consortium.genesis)
-        context = SimpleNamespace(
-            home=home, ledger=self, pool=self, uploads=self.uploads, sign=lambda *_: bytes(64)
-        )
-        return ModelPublisher(context, self.coordinators[self.machine], ConditionWaiters(), lambda: None)
-
-    def certify_model(self):
-        run_in_virtual_time(self.create_publisher().certify_model(self.table))
 
 
 def test_publisher_without_approvals_returns_to_the_default_holders():
@@ -102,3 +50,17 @@ def test_refusal_ends_the_upload_once_an_attester_has_replaced_its_key():
     current.refusal = RefusedError("a node's refusal")
     with pytest.raises(RefusedError, match=f"ATTESTATION signature of '{attester}'"):
         current.certify_model()
+
+
+def test_each_shard_is_requested_once_while_the_declared_links_send_it():
+    """The 3 active aggregators send half of their declared rate."""
+    requests = list_pull_requests(5, lambda mbit: mbit / 1.5)
+    assert sorted(shard_index for shard_index, _ in requests) == [0, 1, 2]
+
+
+def test_declarations_below_the_aggregator_threshold_extend_no_request():
+    requests = list_pull_requests(2, lambda _: 10)
+    assert len(requests) > 3, "no request was hedged"
+    assert {timeout for _, timeout in requests} == {
+        timeout for _, timeout in list_pull_requests(0, lambda _: 10)
+    }

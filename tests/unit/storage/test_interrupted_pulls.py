@@ -76,7 +76,7 @@ class Holder:
         self.request = PullModelShard(ModelTable(attested, b""), 0, MemberSignature(SIGNER, bytes(64)))
         self.routes, self.round_number = ModelRoutes(consortium.genesis, head.config, ()), header.round_number
         self.pool = SlowPool(self.shard, geometry.chunk_bytes, byte_rate, reset_seconds)
-        node = SimpleNamespace(
+        self.node = node = SimpleNamespace(
             genesis=consortium.genesis,
             replica=SimpleNamespace(for_task=head.for_task, get_round_number=lambda _: self.round_number),
             start_task=asyncio.create_task,
@@ -159,3 +159,21 @@ def test_failed_pull_keeps_its_chunks_only_until_the_round_ends(has_round_ended)
         return [request.first_slice for request in holder.pool.requests]
 
     assert (0 in run_in_virtual_time(list_repeated_slices())[0]) == has_round_ended
+
+
+@pytest.mark.parametrize(
+    ("has_round_ended", "is_assigned", "is_stored"),
+    [(False, False, True), (True, True, True), (True, False, False)],
+)
+def test_pull_outlasts_its_round_only_on_the_shards_holder(has_round_ended, is_assigned, is_stored):
+    async def pull_shard():
+        holder = Holder(6000)
+        holder.node.replica.is_assigned = lambda position, key: is_assigned
+        pull = asyncio.create_task(holder.pull_shard())
+        await asyncio.sleep(1)
+        holder.round_number += has_round_ended
+        holder.pulls.discard_early_reads()
+        assert await pull == (holder.shard if is_stored else None)
+        assert not any(lock.locked() for lock in holder.pool.locks.values())
+
+    run_in_virtual_time(pull_shard())

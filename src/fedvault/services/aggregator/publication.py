@@ -9,7 +9,7 @@ from functools import partial
 from fedvault.coordination.coordinator import Coordinator
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, list_holders
-from fedvault.formats.config import StorageNode
+from fedvault.formats.config import Config, StorageNode
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import ExpectModel, ModelTable, PullModelShard
 from fedvault.formats.round_records import ModelRecord
@@ -29,6 +29,21 @@ from fedvault.transfers.scheduler import UPLOAD
 
 APPROVAL_TIMEOUT_SECONDS = 5.0
 CONFIRMATION_RETRY_SECONDS = 1.0
+# On a full link, a holder also reads its shard by chunk, and TCP divides the link unevenly.
+PULL_DURATION_FACTOR = 4
+
+
+def _compute_slow_link_seconds(config: Config, blob: Blob) -> float:
+    """Return how much longer than a transfer's timeout the pulls may take on the declared links, or 0.
+
+    One of any `aggregator_threshold` members is correct, so false declarations cannot increase the result.
+    """
+    rates = sorted(config.link_rates[name] for name in config.active_aggregators)
+    if len(rates) < (threshold := config.aggregator_threshold):
+        return 0.0
+    shard_bytes = Geometry(blob.header).shard_bytes
+    seconds = blob.header.code.shard_count * shard_bytes * 8 / (threshold * rates[threshold - 1] * 10**6)
+    return max(0.0, PULL_DURATION_FACTOR * seconds - compute_transfer_timeout(shard_bytes))
 
 
 async def _request_pull(
@@ -37,6 +52,7 @@ async def _request_pull(
     permit = context.sign(Tag.SHARD_PERMIT, (blob.header.round_id, shard_index, node.endpoint.public_key))
     request = PullModelShard(table, shard_index, MemberSignature(context.home.name, permit))
     timeout = compute_transfer_timeout(Geometry(blob.header).shard_bytes)
+    timeout += _compute_slow_link_seconds(context.ledger.head.config, blob)
     return await context.pool.call(node.endpoint, request, Receipt, timeout=timeout)
 
 
@@ -101,6 +117,7 @@ class ModelPublisher:
             uses_own_link=False,
             check_refusal=check_attestations,
             read_head=context.ledger.find_confirmed_head,
+            wait_seconds=_compute_slow_link_seconds(context.ledger.head.config, blob),
         )
 
     def _approve_holders(self, holders: Sequence[int]) -> None:

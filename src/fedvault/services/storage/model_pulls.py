@@ -15,7 +15,9 @@ from fedvault.formats.statements import MemberSignature
 from fedvault.remote.new_models import EarlyRead, check_early_read, read_body, read_early, start_fetch
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most, wait_for_first
+from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.node import NodeContext
+from fedvault.services.storage.shard_files import ShardKey
 from fedvault.services.storage.uploads import Uploads, get_claim
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedTable, verify_shard
@@ -36,6 +38,12 @@ class _Pull:
     verified_slices: set[int] = field(default_factory=set)
     # The duration of the last read of a single chunk from each machine.
     chunk_seconds: dict[Endpoint, float] = field(default_factory=dict)
+    # Set once the round has ended without assigning the shard to this node.
+    is_obsolete: asyncio.Event = field(default_factory=asyncio.Event)
+
+    async def fail_when_obsolete(self) -> None:
+        await self.is_obsolete.wait()
+        raise RefusedError("the round has ended with another holder of the shard", "round_closed")
 
 
 async def _finish_reads(reads: Iterable[Coroutine[Any, Any, None]]) -> None:
@@ -97,9 +105,13 @@ class ModelPulls:
             self._early_reads[header, shard_index, slices] = read
 
     def discard_early_reads(self) -> None:
-        """Drop those of ended rounds, whose models have other holders, and their retained chunks."""
+        """Drop those of ended rounds, whose models have other holders, their chunks and their pulls."""
         self._round_waiters.notify()
-        is_current = self._is_current
+        is_current, replica = self._is_current, self._node.replica
+        for claim, pull in self._pulls.items():
+            header, key = claim.blob.header, ShardKey.from_blob(claim.blob, claim.shard_index, 0)
+            if not (is_current(header) or replica.is_assigned(get_position(header), key)):
+                pull.is_obsolete.set()
         self._early_reads = {key: read for key, read in self._early_reads.items() if is_current(key[0])}
         self._interrupted_headers = set(filter(is_current, self._interrupted_headers))
         self._retained_chunks = {
@@ -217,7 +229,8 @@ class ModelPulls:
                 node.genesis, head.config, head.state.absent_aggregators, head.state.overdue_count
             )
             read = partial(self._read_partition, pull, table, shard_index, shard)
-            await _finish_reads(read(*item) for item in routes.list_holder_sources(shard_index).items())
+            reads = (read(*item) for item in routes.list_holder_sources(shard_index).items())
+            await wait_for_first(_finish_reads(reads), pull.fail_when_obsolete())
         except BaseException:
             self._retained_chunks[claim] = {
                 index: bytes(geometry.get_chunk(shard, index)) for index in pull.verified_slices
