@@ -665,3 +665,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1421](1421-optimizers-that-flower-crashed-or-slowed.md) | Optimizers that the Flower integration crashed or slowed | Holds |
 | [1422](1422-a-trainer-that-assigns-its-arguments.md) | A Trainer that assigns its arguments again | Holds |
 | [1424](1424-an-unchecked-client-after-a-missed-round.md) | An unchecked Flower client after a missed round | Holds |
+| [1440](1440-spare-nodes-and-slow-links.md) | On slow aggregator links, every spare node pulled a shard | Holds |
