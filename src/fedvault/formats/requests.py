@@ -455,6 +455,7 @@ class StoreShard(Struct, frozen=True, tag="store_shard"):
     To a storage node, with the shard as body. Reply: Receipt of generation 0, once the shard is durable.
 
     `authorization` names the blob, and `table` is its hash table. A repeated request succeeds.
+    Without a body, it gets a new receipt if the node has an intact file of the shard.
     """
 
     authorization: SignedStatement
