@@ -9,5 +9,6 @@
 **Fix.** The trash's rule applies to every file without a fingerprint once its round has ended: it is erased if it is uncertified, and of the erased update's member and task, up to the erasure's round.
 
 **Test.** `test_uploads_that_have_returned_from_the_trash_are_deleted`. It replaces a case that expected such a file to stay.
+The same rule closes what [1220](1220-shard-files-name-their-fingerprint.md) left open, so that expected failure is now a normal test.
 
 **Cost.** If a recovery has lost the block of another such update of that member, the erasure deletes its shards too.

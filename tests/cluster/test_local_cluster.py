@@ -189,8 +189,10 @@ def test_cluster_restarts_with_a_lost_node_and_recovers_from_two_lost_vote_logs(
     with open_runbook(cluster, "More than f vote logs are lost") as runbook:
         for name in ("member-01-validator", "member-02-validator"):
             run_cli(*runbook.get_arguments("validator recover", {"DIR": cluster.get_data_directory(name)}))
-    cluster.start()
-    assert cluster.run_round().manifest.parent == model.fingerprint
+        cluster.start()
+        assert cluster.run_round().manifest.parent == model.fingerprint
+        findings = runbook.run("doctor --acknowledge", expected_status=None)["findings"]
+        assert "acknowledge" in {item["check"] for item in findings}
 
 
 def build_demo_arguments(tmp_path, round_count):

@@ -7,6 +7,7 @@ import pytest
 
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.requests import StoreShard
+from fedvault.services.storage.collector import Collector
 from fedvault.services.storage.erased_uploads import UploadEraser
 from fedvault.services.storage.shard_files import HEADER_BYTES, DamagedShardError
 from fedvault.services.storage.uploads import Uploads
@@ -128,3 +129,16 @@ def test_node_refuses_an_upload_with_an_erased_fingerprint(tmp_path):
         authorize_upload(bytes(32))
     with pytest.raises(RefusedError, match="it was erased"):
         authorize_upload(scenario.fingerprints[0])
+
+
+def test_erasure_reaches_an_upload_of_version_2_on_a_node_that_has_lost_its_database(tmp_path):
+    """A file from before the ledger's upgrade has no fingerprint."""
+    scenario = UncertifiedUploads(tmp_path)
+    recorded, found = (scenario.write_shard(3, SENDER, variant) for variant in range(2))
+    node = scenario.erase_update()
+    for key, sender in ((recorded, SENDER), (found, None)):
+        node.database.add_unassigned(key, 1, sender, 0)
+    asyncio.run(Collector(node).collect_garbage())
+    erase_uploads(UploadEraser(node))
+    assert scenario.files.get_size(recorded) is None and not scenario.files.list_trash_keys()
+    assert scenario.files.get_size(found) is None
