@@ -25,7 +25,7 @@ def shared_cluster(create_module_cluster, tmp_path_factory):
     [
         behaviors.attest_wrong_model,
         behaviors.attest_wrong_manifest,
-        behaviors.omit_input,
+        behaviors.omit_input_without_certifying,
         behaviors.include_revoked_input,
     ],
 )

@@ -105,6 +105,12 @@ def omit_input():
     wrap_method(RoundState, "get_input_set")(lambda original, state: original(state)[:3])
 
 
+def omit_input_without_certifying():
+    """`omit_input` still follows the ledger's decision, and can certify the right model with its own key."""
+    omit_input()
+    _skip_jobs(jobs.CertifyModel)
+
+
 def include_revoked_input():
     """Sign and attest an outcome with the revoked inputs, which no correct aggregator measures."""
 
