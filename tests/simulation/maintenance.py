@@ -4,12 +4,18 @@ from msgspec.structs import replace
 
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import Tag
-from fedvault.formats.governance import MAX_CHANGE_COUNT, RotateGroupKey, SetWeight
+from fedvault.formats.governance import (
+    MAX_CHANGE_COUNT,
+    AddMember,
+    EditOrganization,
+    RotateGroupKey,
+    SetWeight,
+)
 from fedvault.ledger.placement import rank_nodes
 from fedvault.ledger.repair import select_new_holder
 from tests.simulation.workload import RETRY_INTERVAL_MS
 from tests.support import governance, repair
-from tests.support.consortium import create_digest
+from tests.support.consortium import create_digest, create_member, get_key
 from tests.unit.ledger.support import sign_as_compared
 
 POLL_INTERVAL_MS = 50
@@ -37,6 +43,9 @@ class Maintainer:
             "restart_loop": self._restart_nodes,
             "forced_moves": self._force_moves,
             "shared_parent": self._submit_on_shared_parent,
+            "new_participant": self._add_second_trainer,
+            "trainer_key": self._replace_trainer_key,
+            "participant_key": self._replace_participant_key,
         }[maintenance.action](name)
         self.task_count += 1
         self._poll_task(task, name, {})
@@ -89,6 +98,52 @@ class Maintainer:
                 for approver in approvers[: config.governance_threshold]
                 if approver not in entry.approvers
             ]
+
+    def _commit_with_participants(self, change, description):
+        """Of 7 validators, 5 meet the threshold. A sixth completes two thirds of the participants."""
+        consortium, checker = self.consortium, self.checker
+        proposer, *approvers, last_approver = list(checker.head.config.voters)[:6]
+        record = governance.create_proposal(consortium, checker.head, change, proposer=proposer)
+        while record not in checker.records:
+            yield [record]
+        digest = record.proposal.compute_digest()
+
+        def find_entry():
+            return next((item for item in checker.head.state.proposals if item.digest == digest), None)
+
+        while (entry := find_entry()) and (names := [n for n in approvers if n not in entry.approvers]):
+            yield [governance.create_approval(consortium, checker.head, record, name) for name in names]
+        assert entry, f"missing approvals: the validators alone executed {description}"
+        while find_entry():
+            yield [governance.create_approval(consortium, checker.head, record, last_approver)]
+
+    def _create_trainer(self, index):
+        return replace(
+            create_member(index, node_count=0), validator=None, aggregator=None, roles=("trainer",)
+        )
+
+    def _add_second_trainer(self, name):
+        """With the first trainer, `default` has 8 participants."""
+        yield from self._commit_changes(name, AddMember(self._create_trainer(7)))
+        yield from self._commit_with_participants(AddMember(self._create_trainer(8)), "an admission")
+        assert "member-08" in self.checker.head.config.trainers
+
+    def _replace_client_key(self, name):
+        key = get_key(name, "other")
+        change = EditOrganization(name, (governance.build_key_edit(name, "client", key),))
+        yield from self._commit_with_participants(change, "a key replacement")
+        assert self._get_member(name).client_key == key.public_key
+
+    def _replace_trainer_key(self, name):
+        yield from self._commit_changes(name, AddMember(self._create_trainer(7)))
+        yield from self._replace_client_key("member-07")
+
+    def _replace_participant_key(self, name):
+        """Only one of the task's 3 participants is among the first 5 validators."""
+        participants = list(self.checker.head.config.voters)[4:]
+        creation = governance.build_task_creation(self.checker.head, "private", participants)
+        yield from self._commit_changes(name, creation)
+        yield from self._replace_client_key(participants[-1])
 
     def _set_node_state(self, node_id, state):
         while self.checker.head.config.nodes[node_id].state != state:
