@@ -172,9 +172,8 @@ def test_erasure_reaches_an_upload_of_the_open_round_also_on_nodes_that_have_los
 
     execute_proposal(cluster, "--erase", first.number, SENDER)
     wait_until(lambda: not any(path.exists() for path in erased_uploads))
-    assert not {path.name for path in erased_uploads} & {
-        path.name for path in list_shard_copies(cluster, erased_root)
-    }
+    # Only a late hedged upload can remain. It has the name of an erased file, but is not in a trash.
+    assert not [path for path in list_shard_copies(cluster, erased_root) if "trash" in path.parts]
     wait_until(lambda: not list_shard_copies(cluster, erased_root))
     assert all(path.exists() for path in other_uploads)
     assert read_head(cluster).state.round.number == first.number + 1

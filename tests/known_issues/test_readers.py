@@ -2,18 +2,32 @@
 
 from contextlib import suppress
 
+import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.config import FormerReader
-from fedvault.formats.governance import AddAuditor, AddMember, SetParameters, SetState
+from fedvault.formats.governance import (
+    AddAuditor,
+    AddMember,
+    ApproveAuditors,
+    EditOrganization,
+    SetKey,
+    SetParameters,
+    SetRoles,
+    SetState,
+    SetTaskState,
+)
 from fedvault.formats.state import BlobEntry
+from fedvault.governance.proposals import add_threshold_changes
 from fedvault.ledger.repairers import select_repairers
 from tests.known_issues.support import KnownIssueError, known_issue
-from tests.support.consortium import create_genesis, create_member
-from tests.support.governance import create_auditor
+from tests.support.consortium import create_genesis, create_member, get_key
+from tests.support.governance import build_task_creation, create_auditor
 from tests.support.ledger_scenario import Scenario
+
+AUDITOR, TASK = create_auditor("auditor-1"), "private"
 
 
 @known_issue
@@ -57,20 +71,84 @@ def test_former_reader_repairs_no_update_that_it_can_decrypt():
         raise KnownIssueError("the former reader may fetch every shard of another member's update")
 
 
-@known_issue
-def test_validators_alone_cannot_add_a_reader_of_removed_trainers_updates():
-    scenario, auditor = Scenario(), create_auditor("auditor-1")
+def add_trainers(scenario, count):
     trainers = [
         replace(create_member(index, node_count=0), validator=None, aggregator=None, roles=("trainer",))
-        for index in range(7, 13)
+        for index in range(7, 7 + count)
     ]
     scenario.commit_changes(*map(AddMember, trainers))
     scenario.run_round()
-    scenario.commit_changes(AddAuditor(auditor))
-    assert auditor not in scenario.config.auditors
+    return [item.name for item in trainers]
 
-    removals = (SetState(item.name, "removed") for item in trainers)
-    scenario.commit_changes(*removals, SetParameters(min_updates=5))
-    scenario.commit_changes(AddAuditor(auditor))
-    if auditor in scenario.config.auditors:
-        raise KnownIssueError("the auditor reads the earlier updates of six trainers that did not approve it")
+
+def add_private_task(scenario):
+    """Of 10 validators, the first 7 pass a proposal. They include 3 of the task's 6 participants."""
+    names = tuple(scenario.config.voters)[4:]
+    scenario.commit_changes(build_task_creation(scenario.ledger.head, TASK, names))
+    for _ in range(2):
+        scenario.consortium.run_round(scenario.ledger, TASK)
+    return names
+
+
+def build_admin_key_change(name):
+    return EditOrganization(name, (SetKey("admin", get_key(name, "other").public_key),))
+
+
+def prepare_removal():
+    scenario = Scenario()
+    removals = [SetState(name, "removed") for name in add_trainers(scenario, 6)]
+    return scenario, [*removals, SetParameters(min_updates=5)], []
+
+
+def prepare_suspension():
+    scenario = Scenario(10)
+    suspensions = [SetState(name, "suspended") for name in add_private_task(scenario)[-2:]]
+    return scenario, add_threshold_changes(scenario.config, suspensions), [6]
+
+
+def prepare_role_change():
+    scenario = Scenario(10)
+    changes = [SetRoles(name, removed=("trainer",)) for name in add_private_task(scenario)[-2:]]
+    return scenario, add_threshold_changes(scenario.config, changes), []
+
+
+def prepare_key_change():
+    """5 validators and the new holder of member-05's admin key are two thirds of 9 trainers."""
+    scenario = Scenario()
+    add_trainers(scenario, 2)
+    return scenario, [build_admin_key_change("member-05")], [5]
+
+
+def prepare_finished_task():
+    scenario = Scenario(10)
+    add_private_task(scenario)
+    scenario.commit_changes(SetTaskState(TASK, "finished"))
+    scenario.commit_changes(AddAuditor(AUDITOR))
+    return scenario, [build_admin_key_change("member-07")], [7]
+
+
+def add_reader(scenario, approver_indexes):
+    """Return whether the first validators, with `approver_indexes`, can give AUDITOR the earlier updates."""
+    change = AddAuditor(AUDITOR)
+    if AUDITOR in scenario.config.auditors:
+        change = ApproveAuditors(TASK, (AUDITOR.name,), tuple(scenario.config.voters)[4:])
+    scenario.commit(proposal := scenario.create_proposal(change))
+    scenario.approve(proposal, *range(1, scenario.config.governance_threshold), *approver_indexes)
+    if not scenario.state.proposals:
+        return True
+    scenario.commit(scenario.create_withdrawal(proposal))
+    return False
+
+
+@known_issue
+@pytest.mark.parametrize(
+    "prepare_case",
+    [prepare_removal, prepare_suspension, prepare_role_change, prepare_key_change, prepare_finished_task],
+)
+def test_validators_alone_cannot_add_a_reader_of_removed_trainers_updates(prepare_case):
+    """Each of `approver_indexes` is a validator that has passed `changes`, or has had its key replaced."""
+    scenario, changes, approver_indexes = prepare_case()
+    assert not add_reader(scenario, [])
+    scenario.commit_changes(*changes)
+    if not scenario.state.proposals and add_reader(scenario, approver_indexes):
+        raise KnownIssueError("the auditor reads the earlier updates of trainers that did not approve it")
