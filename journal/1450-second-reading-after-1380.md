@@ -11,7 +11,7 @@ A model that wrote none of the changes read the repairs of 1380, [1381](1381-req
 | --- | --- | --- |
 | An erasure of an upload in the open round | It required that no node has a file with an erased file's name. A late hedged upload on another node has that name until its own deletion. Found by reading | No such file is in a trash. The wait for all copies follows as before |
 | Validators that add a reader | The expected failure had only the removal of trainers | It also has the suspension, role and key of a participant that is a validator, and a key of a finished task's participant. Each shows the symptom, after a control without that step |
-| The approvals of [1222](1222-trainers-approve-their-own-composition.md) and [1410](1410-validators-replaced-a-trainers-keys.md) | No case in the simulator | `test_participant_approvals.py` has a new participant, a trainer's key and a private task's key, with 6 seeds each. Each fails if the validators' tally alone executes a proposal |
+| The approvals of [1222](1222-trainers-approve-their-own-composition.md) and [1410](1410-validators-replaced-a-trainers-keys.md) | No case in the simulator | `test_ledger_limits.py` has a new participant, a trainer's key and a private task's key, with 6 seeds each. Each fails if the validators' tally alone executes a proposal |
 
 The rule of [1411](1411-new-voters-ended-an-auditors-approval.md) has only its unit test. It needs a task that finished under version 2, and the simulator creates tasks only under version 3.
 

@@ -17,7 +17,7 @@ The simulation differs from a real validator in these ways:
 - The workload has no exclusion or rollback records, and no honest shared secret. Key generations have
   placeholder ciphertexts. test_postponement.py postpones every background record like a relocation, and
   test_node_records.py and test_ledger_limits.py add starts, losses and reinstatements of nodes.
-  test_participant_approvals.py adds members without the validator role, and a task with listed participants.
+  The latter also adds members without the validator role, and a task with listed participants.
 """
 
 import heapq

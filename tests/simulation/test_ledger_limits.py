@@ -1,4 +1,4 @@
-"""The budgets of starts, the limit of moves, and compared requests, under generated faults."""
+"""The limits of starts and moves, compared requests, and participants' approvals, under generated faults."""
 
 from dataclasses import replace
 from unittest import mock
@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace as replace_fields
 
 from fedvault.formats.statements import ComparedRequest
-from fedvault.ledger import copies, repair
+from fedvault.ledger import approvals, copies, repair
 from fedvault.ledger.budgets import Budget
 from tests.simulation.ledger_limits import MOVE_LIMIT, PERIODS_PER_MOVE, RESERVED_STARTS, SHARED_STARTS
 from tests.simulation.scenario import Maintenance, Scenario, ValidatorChange, generate_scenario
@@ -90,5 +90,26 @@ def test_disabled_rule_is_caught(name):
     action, expected, patch = DISABLED_RULES[name]
     scenario = Scenario(4, 1000, progress_timeout_ms=30_000)
     with mock.patch.object(*patch), pytest.raises(AssertionError, match=expected):
+        run_action(action, scenario, 0)
+    run_action(action, scenario, 0)
+
+
+APPROVAL_ACTIONS = ("new_participant", "trainer_key", "participant_key")
+
+
+@pytest.mark.parametrize("action", APPROVAL_ACTIONS)
+@pytest.mark.parametrize("seed", range(6))
+def test_proposal_waits_for_the_participants_during_faults(action, seed):
+    run_action(action, generate_scenario(7, seed), seed)
+
+
+@pytest.mark.parametrize("action", APPROVAL_ACTIONS)
+def test_disabled_approval_of_the_participants_is_caught(action):
+    scenario = Scenario(7, 1000, progress_timeout_ms=30_000)
+    is_complete = property(lambda item: item.validators.is_met)
+    with (
+        mock.patch.object(approvals.Approvals, "is_complete", is_complete),
+        pytest.raises(AssertionError, match="missing approvals"),
+    ):
         run_action(action, scenario, 0)
     run_action(action, scenario, 0)
