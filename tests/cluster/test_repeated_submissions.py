@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 from unittest import mock
 
 import numpy as np
@@ -345,20 +346,42 @@ def test_near_copy_of_an_erased_input_is_refused_and_new_training_is_saved(creat
     assert len(cluster.run_round().manifest.inputs) == 4
 
 
+def create_momentum_update(previous, parent, seed, momentum=0.8, noise=0.0):
+    generator, update = np.random.default_rng(seed), {}
+    for name, values in parent.tensors.items():
+        step = values - previous.tensors[name]
+        training, error = 0.01 * step.std() * generator.standard_normal((2, *values.shape), np.float32)
+        update[name] = values + momentum * step + training + noise * error
+    return update
+
+
+@pytest.mark.parametrize(
+    ("plan_momentum", "first_momentum", "second_momentum"),
+    [(0.8, 0.8, 0.0), (0.8, 0.8, 0.5), (0.0, 0.0, 0.8), (0.8, 0.0, 0.8)],
+)
+def test_same_training_under_another_momentum_is_refused(
+    create_cluster, plan_momentum, first_momentum, second_momentum
+):
+    """In the last case, the member first trains from the parent itself, and the plan stays."""
+    cluster = create_cluster(plan={"momentum": plan_momentum})
+    previous, parent = cluster.get_client().get_model(), cluster.run_round()
+    create_training = partial(create_momentum_update, previous, parent)
+    client = cluster.get_client(MEMBER)
+    client.submit_update(create_training(1, first_momentum), parent=parent, timeout=TIMEOUT)
+    cluster.run_round(cluster.members[1:])
+    settings = [] if second_momentum == plan_momentum else ["--set", "plan.momentum", second_momentum]
+    execute_proposal(cluster, "--rollback", 1, *settings)
+    assert "nearly equals" in str(get_refusal(cluster, create_training(1, second_momentum), parent=parent))
+    update = create_training(2, second_momentum)
+    assert client.submit_update(update, parent=parent, timeout=TIMEOUT).round_number == 4
+
+
 @pytest.mark.parametrize("is_erased", [False, True])
 def test_radius_of_a_near_copy_omits_the_momentum(create_cluster, is_erased):
     """The training is 1% of the momentum term, as at the end of a decaying schedule."""
     cluster = create_cluster(allow_erasure=True, plan={"momentum": 0.8})
     previous, parent = cluster.get_client().get_model(), cluster.run_round()
-
-    def create_trained_update(seed, momentum=0.8, noise=0.0):
-        generator, update = np.random.default_rng(seed), {}
-        for name, values in parent.tensors.items():
-            step = values - previous.tensors[name]
-            training, error = 0.01 * step.std() * generator.standard_normal((2, *values.shape), np.float32)
-            update[name] = values + momentum * step + training + noise * error
-        return update
-
+    create_trained_update = partial(create_momentum_update, previous, parent)
     client = cluster.get_client(MEMBER)
     client.submit_update(create_trained_update(1), parent=parent, timeout=TIMEOUT)
     cluster.run_round(cluster.members[1:])

@@ -258,18 +258,22 @@ async def _refuse_near_copy(
     earlier: memoryview | Sketch | None,
     elements: "Elements",
     read_parent: Callable[[], Awaitable[CertifiedModel]],
+    read_current_momentum: Callable[[], Awaitable[tuple[float, bytes] | None]],
 ) -> None:
     """Raise RefusedError if `elements` nearly equal `earlier`, the member's update of the round `state`.
 
-    The momentum term is public, and the same in every update, so only the training beyond it counts.
+    The momentum term is public and can differ between the two rounds, so only the training beyond it counts.
     """
     from fedvault.client.momentum import estimate_relative_difference
     from fedvault.client.sketches import compute_sketch
 
     distances = await _measure_distances(session, earlier, elements, read_parent)
-    if earlier is None or not (distances and distances[0] <= NEAR_COPY_FRACTION * distances[1] < math.inf):
+    if earlier is None or distances is None or not all(map(math.isfinite, distances)):
         return
-    if found := await _read_momentum(session, head, state):
+    found = await _read_momentum(session, head, state)
+    if found is None and (current := await read_current_momentum()):
+        found = 0.0, current[1]
+    if found:
         momentum, previous = found
         parent = compute_sketch(session.model_layout.get_elements((await read_parent()).payload))
         if not isinstance(earlier, Sketch):
@@ -279,6 +283,8 @@ async def _refuse_near_copy(
         )
         if difference > NEAR_COPY_FRACTION:
             return
+    elif distances[0] > NEAR_COPY_FRACTION * distances[1]:
+        return
     verb = "can become" if state.number == head.state.round.number else "became"
     raise RefusedError(
         f"the update nearly equals that of round {state.round_id}, which {verb} an input of a model; "
@@ -325,6 +331,8 @@ class _Comparison:
         self._elements = _get_update_elements(session, payload)
         # The member may no longer read the models of another task.
         self._read_parent = partial(read_model, session, parent.round_number)
+        head = session.ledger.head
+        self._read_momentum = partial(_read_momentum, session, head, head.state.round)
         key = parent.fingerprint, blake3(payload).digest()
         self._distinct_updates = session.distinct_updates.get(key, set())
         session.distinct_updates = {key: self._distinct_updates}
@@ -339,7 +347,9 @@ class _Comparison:
     ) -> None:
         if (state.round_id, fingerprint) not in self._distinct_updates:
             earlier = await fetch_earlier()
-            await _refuse_near_copy(session, head, state, earlier, self._elements, self._read_parent)
+            await _refuse_near_copy(
+                session, head, state, earlier, self._elements, self._read_parent, self._read_momentum
+            )
             if isinstance(earlier, memoryview):
                 self._distinct_updates.add((state.round_id, fingerprint))
 
