@@ -20,7 +20,13 @@ from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until, write_small_layout
 from tests.support.deferred_timeouts import defer_timeouts, defer_timeouts_to_stage
 from tests.support.interrupted_submissions import CrashError, submit_until_reserved
-from tests.support.storage import list_shard_files, locate_shards, set_node_states
+from tests.support.storage import (
+    get_shard_root,
+    list_shard_copies,
+    list_shard_files,
+    locate_shards,
+    set_node_states,
+)
 
 MEMBER = "member-00"
 
@@ -317,7 +323,13 @@ def test_near_copy_check_without_a_sketch_waits_for_holders_that_are_down(cluste
 
 def test_earlier_update_that_is_lost_for_good_blocks_no_submission(cluster, near_copy):
     holders, parent = locate_shards(cluster, 1, MEMBER), near_copy[1]
-    cluster.wipe(*holders[:5])
+    root = get_shard_root(cluster, 1, MEMBER)
+    # The holders keep their other shards, which may be five of the parent's.
+    cluster.kill(*holders[:5])
+    paths = list_shard_copies(cluster, root, holders[:5])
+    assert len(paths) == 5
+    for path in paths:
+        path.unlink()
     cluster.start(*holders[1:5])
     set_node_states(cluster, holders[:1], "lost")
     update = cluster.create_update(MEMBER, 7, parent)
