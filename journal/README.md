@@ -669,3 +669,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1441](1441-a-liar-certified-the-right-model.md) | A test's liar certified the right model too early | Holds |
 | [1450](1450-second-reading-after-1380.md) | A second reading of the tests after 1380 | Holds |
 | [1423](1423-a-near-copy-under-another-momentum.md) | A near copy under another momentum | Holds |
+| [1425](1425-a-test-that-also-lost-the-parent.md) | A test that also lost the parent | Holds |
