@@ -6,9 +6,11 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import (
     MAX_CHANGE_COUNT,
+    AddAuditor,
     AddMember,
     EditOrganization,
     RotateGroupKey,
+    SetState,
     SetWeight,
 )
 from fedvault.ledger.placement import rank_nodes
@@ -46,6 +48,7 @@ class Maintainer:
             "new_participant": self._add_second_trainer,
             "trainer_key": self._replace_trainer_key,
             "participant_key": self._replace_participant_key,
+            "auditor_key": self._replace_suspended_auditor_key,
         }[maintenance.action](name)
         self.task_count += 1
         self._poll_task(task, name, {})
@@ -144,6 +147,14 @@ class Maintainer:
         creation = governance.build_task_creation(self.checker.head, "private", participants)
         yield from self._commit_changes(name, creation)
         yield from self._replace_client_key(participants[-1])
+
+    def _replace_suspended_auditor_key(self, name):
+        auditor, key = governance.create_auditor("auditor-1"), get_key("auditor-1", "other")
+        yield from self._commit_changes(name, AddAuditor(auditor), SetState(auditor.name, "suspended"))
+        yield from self._commit_changes(name, AddMember(self._create_trainer(7)))
+        change = EditOrganization(auditor.name, (governance.build_key_edit(auditor.name, "admin", key),))
+        yield from self._commit_with_participants(change, "an auditor's key replacement")
+        assert self.checker.head.config.auditors[-1].admin_key == key.public_key
 
     def _set_node_state(self, node_id, state):
         while self.checker.head.config.nodes[node_id].state != state:

@@ -94,7 +94,7 @@ def test_disabled_rule_is_caught(name):
     run_action(action, scenario, 0)
 
 
-APPROVAL_ACTIONS = ("new_participant", "trainer_key", "participant_key")
+APPROVAL_ACTIONS = ("new_participant", "trainer_key", "participant_key", "auditor_key")
 
 
 @pytest.mark.parametrize("action", APPROVAL_ACTIONS)

@@ -48,12 +48,22 @@ def _list_update_credentials(config: Config) -> set[object]:
     return {*list_readers(config, "updates"), *list_proposer_keys(config), *admin_keys}
 
 
+def _has_new_suspended_auditor_key(config: Config, result: Config) -> bool:
+    """A reinstatement names an auditor without its keys, so they need approval when they are set."""
+    keys = {(item.name, item.admin_key, item.decryption_key) for item in config.auditors}
+    return config.version > 2 and any(
+        item.state == "suspended" and (item.name, item.admin_key, item.decryption_key) not in keys
+        for item in result.auditors
+    )
+
+
 def _has_new_reader(config: Config, result: Config) -> bool:
     """A task that lists its participants also keeps its models from the other members."""
     has_new_participant = (
         config.task.participants is not None and result.trainers.keys() - config.trainers.keys()
     )
-    return bool(has_new_participant or _list_update_credentials(result) - _list_update_credentials(config))
+    new_credentials = _list_update_credentials(result) - _list_update_credentials(config)
+    return bool(has_new_participant or new_credentials or _has_new_suspended_auditor_key(config, result))
 
 
 def _reinstate_trainers(config: Config) -> Config:

@@ -64,6 +64,10 @@ def _format_value_name(name: str, organization: str) -> str:
     return f"the {name} of {organization}"
 
 
+def format_key_name(key_name: str, organization: str) -> str:
+    return _format_value_name(f"{key_name} key", organization)
+
+
 def _map_values(config: Config) -> dict[str, object]:
     storage = asdict(config.storage)
     values = asdict(storage.pop("code")) | storage | {"the setting aggregators": config.members_aggregate}

@@ -10,11 +10,12 @@ from typing import NamedTuple
 from fedvault.errors import RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import Config
-from fedvault.formats.round_ids import build_round_id, describe_task
+from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id, describe_task
 from fedvault.formats.state import RoundState, State
 from fedvault.ledger.auditor_access import get_admission_index
 from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.executions import (
+    format_key_name,
     format_threshold_name,
     iterate_executions,
     list_changed_values,
@@ -22,7 +23,8 @@ from fedvault.ledger.executions import (
     read_upgrade_index,
 )
 from fedvault.ledger.fitted_thresholds import fit_thresholds, map_thresholds
-from fedvault.ledger.governance_changes import apply_changes
+from fedvault.ledger.former_readers import list_reading_members
+from fedvault.ledger.governance_changes import AGGREGATOR_DECRYPTION_KEY_NAME, apply_changes
 from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.risks import check_risks_accepted, list_task_finishes
 from fedvault.ledger.task_changes import list_trainer_weights, map_default_weights
@@ -30,6 +32,7 @@ from fedvault.ledger.transition import Transition
 
 # This bounds the history that a proposer can make the validators read.
 MAX_DRAFT_AGE_RECORDS = 2**14
+_READER_KEY_NAMES = ("admin", "decryption", "aggregator", AGGREGATOR_DECRYPTION_KEY_NAME)
 
 
 class Conflict(NamedTuple):
@@ -69,6 +72,14 @@ def _iterate_fitting_thresholds(config: Config, result: Config) -> Iterator[str]
                 yield format_threshold_name(field, task)
 
 
+def _iterate_new_reader_keys(config: Config, result: Config) -> Iterator[str]:
+    """Yield the key names of each member that `result` makes a reader, which a proposal only names."""
+    for task in result.list_tasks():
+        previous = config.for_task(task.task.name if task.task.name in config.task_names else DEFAULT_TASK)
+        for member in list_reading_members(task) - list_reading_members(previous):
+            yield from (format_key_name(key_name, member) for key_name in _READER_KEY_NAMES)
+
+
 def _iterate_config_conflicts(
     transition: Transition, changes: Sequence[formats.Change], draft_index: int
 ) -> Iterator[Conflict]:
@@ -78,6 +89,7 @@ def _iterate_config_conflicts(
     assert drafted
     result = apply_changes(config, transition.round_config, changes)
     names = set(list_changed_values(config, result)).difference(_iterate_fitting_thresholds(config, result))
+    names.update(_iterate_new_reader_keys(config, result))
     for entry in executions:
         yield from (Conflict(name, entry.ledger_index) for name in entry.names if name in names)
     for name in _iterate_copied_values(drafted, config, result):

@@ -3,9 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from fedvault.errors import RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import TaskParticipant
 from fedvault.ledger.approvals import count_approvals
+from fedvault.ledger.auditor_access import list_key_losses
+from fedvault.ledger.governance_changes import apply_changes
 from tests.support.consortium import create_encryption_key, create_member, get_key
 from tests.support.governance import build_task_creation, create_auditor
 from tests.support.ledger_scenario import Scenario
@@ -20,12 +23,16 @@ def create_trainer(index):
 
 
 def replace_key(name, key_name):
-    key = create_encryption_key("other") if key_name == "decryption" else get_key(name, "other").public_key
+    key = create_encryption_key("other") if "decryption" in key_name else get_key(name, "other").public_key
     return formats.EditOrganization(name, (formats.SetKey(key_name, key),))
 
 
 def replace_admin_key(name):
     return replace_key(name, "admin")
+
+
+def create_reader_change(update_readers):
+    return formats.SetTaskParameters("pair", formats.SetParameters(update_readers=update_readers))
 
 
 @pytest.fixture
@@ -110,3 +117,46 @@ def test_private_task_approves_new_trainer_keys_of_a_participant_with_the_valida
 def test_version_2_asks_no_trainer(scenario):
     config = replace(scenario.config, version=2)
     assert not count_approvals(config, [replace_admin_key(TRAINERS[0])], []).participants
+
+
+@pytest.mark.parametrize("key_name", ["admin", "decryption"])
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_new_key_of_a_suspended_auditor_needs_two_thirds_of_the_trainers(scenario, key_name, is_suspended):
+    scenario.commit(proposal := scenario.create_proposal(formats.AddAuditor(AUDITOR)))
+    scenario.approve(proposal, *range(1, 9))
+    changes = [replace_key(AUDITOR.name, key_name), formats.SetState(AUDITOR.name, "suspended")]
+    if is_suspended:
+        scenario.commit_changes(changes.pop())
+        assert scenario.config.auditors[-1].state == "suspended"
+    config = scenario.config
+    changes += list_key_losses(config, apply_changes(config, config, changes), ())
+    assert not count_approvals(replace(config, version=2), changes, []).participants
+    scenario.commit(proposal := scenario.create_proposal(*changes))
+    scenario.approve(proposal, *range(1, 5))
+    assert scenario.config is config
+    scenario.approve(proposal, *range(5, 9))
+    assert scenario.config != config and not scenario.state.proposals
+
+
+@pytest.mark.parametrize("key_name", ["admin", "aggregator", "aggregator-decryption"])
+def test_replaced_key_outdates_the_proposal_that_adds_its_aggregator(scenario, key_name):
+    name, aggregators = "member-06", scenario.config.aggregators
+    change = formats.SetAggregators(added=(name,), removed=aggregators[:1])
+    scenario.commit(proposal := scenario.create_proposal(change))
+    scenario.approve(proposal, 1, 2, 3, *range(7, 13))
+    scenario.commit_changes(replace_key(name, key_name))
+    with pytest.raises(RefusedError, match=f"outdated.* the {key_name} key of {name};"):
+        scenario.approve(proposal, 4)
+    assert scenario.config.aggregators == aggregators
+
+
+def test_other_participant_of_two_approves_a_new_admin_key_once_its_owner_reads_no_updates():
+    scenario, name = Scenario(), "member-00"
+    creation = build_task_creation(scenario.ledger.head, "pair", [name, "member-06"])
+    config = scenario.config.add_task(creation.config)
+    config = apply_changes(config, config, [create_reader_change("members")])
+    changes = [formats.SetAggregators(removed=(name,)), create_reader_change("aggregators")]
+    assert count_approvals(config, [replace_admin_key(name)], []).participants["pair"].threshold == 2
+    assert not count_approvals(config, changes, []).participants
+    config = apply_changes(config, config, changes)
+    assert count_approvals(config, [replace_admin_key(name)], []).participants["pair"].threshold == 1
