@@ -670,3 +670,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1450](1450-second-reading-after-1380.md) | A second reading of the tests after 1380 | Holds |
 | [1423](1423-a-near-copy-under-another-momentum.md) | A near copy under another momentum | Holds |
 | [1425](1425-a-test-that-also-lost-the-parent.md) | A test that also lost the parent | Holds |
+| [1470](1470-keys-of-a-future-reader.md) | The validators replaced the keys of a future reader | Holds |
+| [1471](1471-lost-admin-key-in-a-task-of-two.md) | The runbook for a lost admin key needed that key in a task of two | Holds |
