@@ -1,6 +1,7 @@
 """run_flower_client signs only updates that the client trained from the parameters that it received."""
 
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
@@ -20,6 +21,7 @@ from fedvault.adapters.peft_models import get_adapter_parameters, load_adapter_t
 from fedvault.cli.model_options import load_pinned_model
 from fedvault.integrations.flower import run_flower_client
 from fedvault.integrations.model_observer import ModelObserver
+from fedvault.integrations.participant import Participant
 from tests.cluster.harness import SMALL_MODEL, TIMEOUT
 from tests.integrations import training
 
@@ -164,6 +166,16 @@ def test_client_that_repeats_its_direction_is_probed_once_and_accepted(cluster, 
     flower_client = ElementwiseClient(lambda array: array + generator.normal(0.2, noise_scale, array.shape))
     run_rounds(cluster, flower_client, 3, allow_unchecked_model=True)
     assert flower_client.call_count == 4
+
+
+def test_second_call_gets_only_the_remaining_time(cluster):
+    flower_client = ElementwiseClient(lambda array: array + 0.2)
+    with (
+        mock.patch.object(flower_client, "fit", wraps=flower_client.fit) as fit,
+        mock.patch.object(Participant, "read_training_seconds", lambda _: 900.0 - 100 * fit.call_count),
+    ):
+        run_rounds(cluster, flower_client, 3, allow_unchecked_model=True)
+    assert [call.args[1]["max-seconds"] for call in fit.call_args_list] == [900, 800, 700, 600]
 
 
 class OtherThreadClient(TrainingClient):

@@ -142,7 +142,7 @@ class _FlowerMember:
                 with suppress(RepeatedUpdateError):
                     return self._participant.complete_round(model.next_round, tensors)
 
-    def _train_update(self, model: Model, config: Mapping[str, Any], start: Tensors) -> Tensors:
+    def _build_train_config(self, model: Model, config: Mapping[str, Any]) -> dict[str, Any]:
         """A client cannot be interrupted, so its config has the time and the steps that fit the deadline."""
         seconds = self._participant.read_training_seconds()
         values = dict(model.plan.hyperparameters)
@@ -151,15 +151,21 @@ class _FlowerMember:
                 steps = max(1, int(seconds / self._step_seconds))
                 _logger.warning("round %d: only %d steps fit before it closes", model.next_round, steps)
             values["steps"] = steps
-        config = {"server-round": model.next_round, "max-seconds": seconds} | _override_values(config, values)
+        return {"server-round": model.next_round, "max-seconds": seconds} | _override_values(config, values)
+
+    def _train_update(self, model: Model, config: Mapping[str, Any], start: Tensors) -> Tensors:
+        train_config = self._build_train_config(model, config)
+        steps = train_config["steps"] if model.plan.steps else 0
         start_time = time.monotonic()
-        update = self._call_train(config, start)
+        update = self._call_train(train_config, start)
         self._step_seconds = (time.monotonic() - start_time) / steps if steps else 0.0
         if not self._is_model_observed and self._needs_dependence_check(model, start, update):
             _logger.info(
                 "round %d: training again to check that the client loads the model", model.next_round
             )
-            check_dependence(partial(self._call_train, config), start, update)
+            # The second call gets only the time and the steps that remain.
+            check_config = self._build_train_config(model, config)
+            check_dependence(partial(self._call_train, check_config), start, update)
             self._is_dependence_checked = True
         self._previous_update = update
         return update
