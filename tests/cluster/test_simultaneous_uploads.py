@@ -6,11 +6,13 @@ from unittest import mock
 import pytest
 
 from fedvault import Client, RefusedError
+from fedvault.client import reservations
 from tests.cluster.harness import TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
 from tests.support.interrupted_submissions import CrashError
 
 MEMBER = "member-00"
+REGISTRATION_TARGET = "fedvault.client.simultaneous_uploads.register_at_validators"
 
 
 def submit_update(client, tensors):
@@ -63,3 +65,41 @@ def test_refused_near_copy_does_not_block_the_reserved_update_in_a_fresh_home(cl
         assert_near_copy_refused(copy, update)
     with Client(tmp_path / "fresh", task="default") as fresh:
         assert submit_update(fresh, update).round_number == 2
+
+
+def test_one_of_two_registered_near_copies_is_saved_at_its_retry(cluster, update):
+    # Every quorum then has the same validators.
+    cluster.stop(cluster.list_names("validator")[-1])
+    first, second = (cluster.get_client(MEMBER, task) for task in ("second", "default"))
+
+    async def register_and_crash(ledger, upload):
+        await reservations.register_at_validators(ledger, upload)
+        raise CrashError
+
+    with mock.patch(REGISTRATION_TARGET, register_and_crash):
+        with pytest.raises(CrashError):
+            submit_update(first, {name: values * (1 + 2**-20) for name, values in update.items()})
+        with pytest.raises(CrashError):
+            submit_update(second, update)
+    assert_near_copy_refused(first, update)
+    assert submit_update(second, update).round_number == 2
+    assert submit_update(first, cluster.create_update(MEMBER, 3)).round_number == 1
+
+
+def test_withdrawn_upload_that_is_then_reserved_still_refuses_its_near_copy(cluster, tmp_path, update):
+    cluster.stop(cluster.list_names("validator")[-1])
+    client = cluster.get_client(MEMBER, "default")
+
+    async def register_and_withdraw(ledger, upload):
+        uploads = await reservations.register_at_validators(ledger, upload)
+        await reservations.withdraw_at_validators(ledger, upload)
+        return uploads
+
+    with (
+        mock.patch(REGISTRATION_TARGET, register_and_withdraw),
+        mock.patch.object(client.session.ledger, "submit_record", side_effect=CrashError),
+        pytest.raises(CrashError),
+    ):
+        submit_update(client, update)
+    with Client(tmp_path / "copy", task="second") as copy:
+        assert_near_copy_refused(copy, update)

@@ -44,10 +44,10 @@ async def reserve_at_validators(ledger: LedgerClient, signed: SignedStatement, *
 
 
 async def _request_uploads(
-    ledger: LedgerClient, upload: requests.StoredUpload
+    ledger: LedgerClient, upload: requests.StoredUpload, is_withdrawal: bool = False
 ) -> list[requests.StoredUpload]:
     validators, answers = ledger.validators, list[list[requests.StoredUpload] | None]()
-    request = requests.RegisterUpload(upload, ledger.head.header.height)
+    request = requests.RegisterUpload(upload, ledger.head.header.height, is_withdrawal)
     async with aclosing(validators.ask_all(request, list[requests.StoredUpload] | None)) as replies:
         async for reply in replies:
             answers.append(reply)
@@ -69,6 +69,11 @@ async def register_at_validators(
     Two quorums share a correct validator, so of two simultaneous calls at least one gets the other's upload.
     """
     return await _retry_request(ledger, partial(_request_uploads, ledger, upload))
+
+
+async def withdraw_at_validators(ledger: LedgerClient, upload: requests.StoredUpload) -> None:
+    """Withdraw the registration of the refused `upload` at a quorum."""
+    await _retry_request(ledger, partial(_request_uploads, ledger, upload, is_withdrawal=True))
 
 
 async def _retry_request(ledger: LedgerClient, attempt: Callable[[], Awaitable[T]]) -> T:

@@ -5,7 +5,7 @@ that round. This check precedes the reservation. The ledger's rule still covers 
 """
 
 from fedvault.client.disclosure import check_pending_updates
-from fedvault.client.reservations import RESERVATION_STAGE, register_at_validators
+from fedvault.client.reservations import RESERVATION_STAGE, register_at_validators, withdraw_at_validators
 from fedvault.client.session import Session
 from fedvault.errors import RefusedError
 from fedvault.formats.requests import StoredUpload
@@ -65,4 +65,10 @@ async def check_simultaneous_uploads(
     head = await session.ledger.read_barrier()
     pending = [item for item in uploads if _is_pending_upload(session, head, own, item)]
     stored = [StoredUpdate(item.signed.statement, item.holders, "") for item in pending]
-    await check_pending_updates(session, head, parent, payload, stored)
+    try:
+        await check_pending_updates(session, head, parent, payload, stored)
+    except RefusedError:
+        # Otherwise two registered near copies would refuse each other at every retry.
+        set_stage(RESERVATION_STAGE, "no_quorum")
+        await withdraw_at_validators(session.ledger, upload)
+        raise

@@ -164,10 +164,12 @@ class RegisterUpload(Struct, frozen=True, tag="register_upload"):
 
     From a member. Reply: its latest StoredUpload on the same parent in each other task's open round, or None
     if the round is already reserved for this update. The validator first waits until it has `min_height`.
+    With `is_withdrawal`, later replies omit `upload` unless the round is reserved for it.
     """
 
     upload: StoredUpload
     min_height: Unsigned
+    is_withdrawal: bool = False
 
 
 class ReportAbsence(RoundScoped, frozen=True, tag="report_absence"):

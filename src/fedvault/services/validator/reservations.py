@@ -45,6 +45,8 @@ class Reservations:
         self._rounds: set[tuple[str, int]] = set()
         # By member and task. Only progress depends on these, so they need not outlast a restart.
         self._uploads: dict[str, dict[str, StoredUpload]] = {}
+        # The member and the task of each entry of `_uploads` that has been withdrawn.
+        self._withdrawn: set[tuple[str, str]] = set()
 
     def _authorize_slot(self, sender: bytes, signed: SignedStatement) -> Slot:
         """Return the slot of `signed`. Raise RefusedError if `sender` may not reserve it for that update."""
@@ -72,13 +74,28 @@ class Reservations:
         }
         if reserved in (None, statement.fingerprint):
             uploads[statement.task] = upload
+            self._withdrawn.discard((statement.member, statement.task))
         if reserved == statement.fingerprint:
             return None
         return [
             item
             for task, item in uploads.items()
-            if task != statement.task and item.signed.statement.parent == statement.parent
+            if task != statement.task
+            and item.signed.statement.parent == statement.parent
+            and not self._is_withdrawn(item)
         ]
+
+    def withdraw_upload(self, sender: bytes, upload: StoredUpload) -> None:
+        """Withdraw `upload` unless another has replaced it. Raise RefusedError as `reserve_round` does."""
+        task, _, member = self._authorize_slot(sender, upload.signed)
+        if self._uploads.get(member, {}).get(task) == upload:
+            self._withdrawn.add((member, task))
+
+    def _is_withdrawn(self, upload: StoredUpload) -> bool:
+        """A reservation overrides a withdrawal: another copy of the home may submit the same update."""
+        statement = upload.signed.statement
+        reserved = self._fingerprints.get((statement.task, statement.round_number, statement.member))
+        return (statement.member, statement.task) in self._withdrawn and reserved != statement.fingerprint
 
     async def reserve_round(self, sender: bytes, request: ReserveRound) -> bool:
         """Return whether no other fingerprint is reserved. Raise RefusedError if `sender` may not reserve."""

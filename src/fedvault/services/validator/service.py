@@ -308,8 +308,11 @@ class Validator:
                 case requests.ReserveRound(min_height=min_height):
                     await self._queries.wait_for_height(min_height)
                     return await self._reservations.reserve_round(sender, request)
-                case requests.RegisterUpload(upload, min_height):
+                case requests.RegisterUpload(upload, min_height, is_withdrawal):
                     await self._queries.wait_for_height(min_height)
+                    if is_withdrawal:
+                        self._reservations.withdraw_upload(sender, upload)
+                        return None
                     return self._reservations.register_upload(sender, upload)
                 case requests.ReportAbsence() | requests.ReportOverdue():
                     return await self._absences.answer_report(sender, request)
