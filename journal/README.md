@@ -672,3 +672,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1425](1425-a-test-that-also-lost-the-parent.md) | A test that also lost the parent | Holds |
 | [1470](1470-keys-of-a-future-reader.md) | The validators replaced the keys of a future reader | Holds |
 | [1471](1471-lost-admin-key-in-a-task-of-two.md) | The runbook for a lost admin key needed that key in a task of two | Holds |
+| [1480](1480-the-second-flower-call-got-the-full-time.md) | The second Flower call got the full time | Holds |
+| [1481](1481-two-near-copies-refused-each-other.md) | Two near copies refused each other at every retry | Holds |
