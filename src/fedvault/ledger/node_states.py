@@ -149,6 +149,13 @@ def _compute_history(
     return LossHistory(declarer, previous.declaration_count + 1, max(time_ms, previous.changed_ms))
 
 
+def compute_wait_end_time(config: Config, history: LossHistory) -> float:
+    """Return the Unix time at which a temporarily lost node's wait ends, unless it is waived."""
+    period_count = min(1 << (history.declaration_count - 1), MAX_WAIT_LOSS_PERIODS)
+    wait_seconds = min(period_count * config.storage.lost_after_seconds, MAX_WAIT_SECONDS)
+    return history.changed_ms / 1000 + wait_seconds
+
+
 def compute_reinstatement_time(config: Config, node: StorageNode) -> float | None:
     """Return the Unix time from which the node may reinstate itself, if it is temporarily lost.
 
@@ -161,9 +168,7 @@ def compute_reinstatement_time(config: Config, node: StorageNode) -> float | Non
         count_missing_slots(config, config.storage) or _has_spare_slot(config, node.node_id)
     ):
         return node.loss_history.changed_ms / 1000
-    period_count = min(1 << (node.loss_history.declaration_count - 1), MAX_WAIT_LOSS_PERIODS)
-    wait_seconds = min(period_count * config.storage.lost_after_seconds, MAX_WAIT_SECONDS)
-    return node.loss_history.changed_ms / 1000 + wait_seconds
+    return compute_wait_end_time(config, node.loss_history)
 
 
 def allows_early_reinstatement(node: StorageNode) -> bool:

@@ -1,6 +1,7 @@
 """The validators end the wait of a node that they have declared lost while no new blob fits without it."""
 
 import asyncio
+import time
 from unittest import mock
 
 import pytest
@@ -36,7 +37,7 @@ class LostNode:
         votes, _ = sign_timed_votes(self.consortium, self.ledger.head.config, tag, record.change, times_ms)
         return replace(record, votes=votes, is_early=True)
 
-    def request_vote(self, monkeypatch, faulty_node_ids, status_fields=None):
+    def request_vote(self, monkeypatch, faulty_node_ids, status_fields=None, is_early=True):
         """The faulty nodes are down, unless they answer with `status_fields`."""
         nodes = self.ledger.head.config.nodes
 
@@ -48,7 +49,7 @@ class LostNode:
 
         async def run_monitor():
             monitor = StorageMonitor(self.ledger, mock.AsyncMock(), get_key("member-01", "validator"), None)
-            request = DateNodeChange(NodeStateChange(NODE_ID, "active", 0), 0, is_early=True)
+            request = DateNodeChange(NodeStateChange(NODE_ID, "active", 0), 0, is_early)
             try:
                 return await monitor.answer(nodes[NODE_ID].endpoint.public_key, request)
             finally:
@@ -91,3 +92,16 @@ def test_validator_votes_only_if_its_probes_find_no_room_for_a_blob(monkeypatch,
     value = NodeStateChange(NODE_ID, "active", 0), vote.time_ms
     key = get_key("member-01", "validator").public_key
     assert vote.signature == lost.consortium.sign(key, Tag.EARLY_REINSTATEMENT, value)
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+def test_validator_votes_during_the_wait_only_if_the_node_answers_its_probe(monkeypatch, is_early):
+    lost = LostNode()
+    config = lost.ledger.head.config
+    wait_end_time = config.nodes[NODE_ID].loss_history.changed_ms / 1000 + config.storage.lost_after_seconds
+    monkeypatch.setattr(time, "time", lambda: wait_end_time - 1)
+    with pytest.raises(RefusedError, match="failed a probe, so its wait continues"):
+        lost.request_vote(monkeypatch, (NODE_ID, 1, 2, 3), is_early=is_early)
+    assert lost.request_vote(monkeypatch, (1, 2, 3), is_early=is_early).signature
+    monkeypatch.setattr(time, "time", lambda: wait_end_time)
+    assert lost.request_vote(monkeypatch, (NODE_ID, 1, 2, 3), is_early=is_early).signature

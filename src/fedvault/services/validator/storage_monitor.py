@@ -15,7 +15,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from fedvault.errors import FedvaultError, RefusedError
-from fedvault.formats.config import Endpoint, Identity
+from fedvault.formats.config import Endpoint, Identity, StorageNode
 from fedvault.formats.encoding import Tag
 from fedvault.formats.records import Record
 from fedvault.formats.repair import LossClaim, TimedNodeLossRecord
@@ -35,12 +35,18 @@ from fedvault.ledger.chain import Ledger
 from fedvault.ledger.node_states import (
     allows_early_reinstatement,
     check_sequence,
+    compute_wait_end_time,
     create_loss_claim,
     get_vote_tag,
     has_room_without,
 )
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval, find_unready_nodes
+from fedvault.remote.node_probes import (
+    PROBE_TIMEOUT_SECONDS,
+    compute_probe_interval,
+    find_unready_nodes,
+    probe_node,
+)
 from fedvault.remote.timed_votes import collect_timed_votes
 from fedvault.runtime.tasks import cancel_tasks, start_background_task
 from fedvault.services.validator.node_check import NodeCheck
@@ -107,6 +113,16 @@ class StorageMonitor:
                 self._store_probe_time = asyncio.get_running_loop().time()
         return has_room_without(self._ledger.head.config, self._unready_node_ids)
 
+    async def _check_ready_during_wait(self, node: StorageNode) -> None:
+        """Without its wait, an unreachable node would alternate states until `NODE_CHANGES` is exhausted."""
+        if node.loss_history is None or not allows_early_reinstatement(node):
+            return
+        if time.time() < compute_wait_end_time(self._ledger.head.config, node.loss_history):
+            try:
+                await probe_node(self._pool, self._consortium_id, node)
+            except FedvaultError as error:
+                raise RefusedError(f"{node.name} failed a probe, so its wait continues: {error}") from error
+
     async def _date_change(self, sender: bytes, request: DateNodeChange) -> TimedVote:
         """Votes for a later sequence would let the node backdate its next declaration."""
         change = request.change
@@ -116,6 +132,8 @@ class StorageMonitor:
         check_sequence(change, node.reinstatement_count)
         if request.is_early and (not allows_early_reinstatement(node) or await self._has_room_for_blob()):
             raise RefusedError(f"{node.name} is not needed for a new blob, so its wait continues")
+        if change.state == "active":
+            await self._check_ready_during_wait(node)
         return TimedVote(*self._sign_with_time(get_vote_tag(request.is_early), change))
 
     def _create_claim(self, node_id: int) -> LossClaim:
