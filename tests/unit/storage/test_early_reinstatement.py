@@ -23,13 +23,13 @@ NODE_ID = 0
 class LostNode:
     """Four members with two nodes each, for blobs of three shards. `declarer` has declared node 0 lost."""
 
-    def __init__(self, declarer="validators"):
+    def __init__(self, declarer="validators", time_ms=0):
         self.consortium = consortium = Consortium(4)
         self.ledger = ledger = consortium.create_ledger()
         if declarer == "node":
             consortium.commit(ledger, create_own_state_record(consortium, ledger.head, NODE_ID, "lost"))
         else:
-            consortium.commit(ledger, create_loss_record(consortium, ledger.head, NODE_ID))
+            consortium.commit(ledger, create_loss_record(consortium, ledger.head, NODE_ID, time_ms=time_ms))
 
     def create_early_record(self, state="active", tag=Tag.EARLY_REINSTATEMENT):
         record = create_own_state_record(self.consortium, self.ledger.head, NODE_ID, state)
@@ -96,12 +96,8 @@ def test_validator_votes_only_if_its_probes_find_no_room_for_a_blob(monkeypatch,
 
 @pytest.mark.parametrize("is_early", [False, True])
 def test_validator_votes_during_the_wait_only_if_the_node_answers_its_probe(monkeypatch, is_early):
-    lost = LostNode()
-    config = lost.ledger.head.config
-    wait_end_time = config.nodes[NODE_ID].loss_history.changed_ms / 1000 + config.storage.lost_after_seconds
-    monkeypatch.setattr(time, "time", lambda: wait_end_time - 1)
+    waiting = LostNode(time_ms=int(1000 * time.time()) + 86_400_000)
     with pytest.raises(RefusedError, match="failed a probe, so its wait continues"):
-        lost.request_vote(monkeypatch, (NODE_ID, 1, 2, 3), is_early=is_early)
-    assert lost.request_vote(monkeypatch, (1, 2, 3), is_early=is_early).signature
-    monkeypatch.setattr(time, "time", lambda: wait_end_time)
-    assert lost.request_vote(monkeypatch, (NODE_ID, 1, 2, 3), is_early=is_early).signature
+        waiting.request_vote(monkeypatch, (NODE_ID, 1, 2, 3), is_early=is_early)
+    assert waiting.request_vote(monkeypatch, (1, 2, 3), is_early=is_early).signature
+    assert LostNode(time_ms=0).request_vote(monkeypatch, (NODE_ID, 1, 2, 3), is_early=is_early).signature
