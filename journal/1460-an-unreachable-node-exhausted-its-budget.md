@@ -15,3 +15,7 @@ answers its own probe as ready. That is the probe whose failure causes a declara
 
 **Cost.** One status request for each such vote. A node that no validator quorum reaches serves its whole wait, and asks for votes once a probe
 interval meanwhile.
+
+`test_declared_nodes_return_at_once_when_another_node_is_down_or_full` required the return within the 0.5 s between a submission's two attempts on
+a full store, although the documented limit is a minute. Under load it failed 3 of 16 runs with the probe, and 0 of 8 without. With a full node, it
+now waits for the return before it submits.

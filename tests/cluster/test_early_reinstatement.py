@@ -30,5 +30,8 @@ def test_declared_nodes_return_at_once_when_another_node_is_down_or_full(create_
     if is_full:
         start_faulty(cluster, report_full_disk, [faulty])
     start_faulty(cluster, extend_wait, declared)
+    if is_full:
+        # A submission retries while a node is down, but `no_capacity` ends it at its second attempt.
+        wait_until(lambda: "active" in {read_nodes(cluster)[name].state for name in declared}, interval=0.2)
     assert cluster.run_round().round_number == 2
     assert "active" in {read_nodes(cluster)[name].state for name in declared}
