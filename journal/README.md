@@ -674,3 +674,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1471](1471-lost-admin-key-in-a-task-of-two.md) | The runbook for a lost admin key needed that key in a task of two | Holds |
 | [1480](1480-the-second-flower-call-got-the-full-time.md) | The second Flower call got the full time | Holds |
 | [1481](1481-two-near-copies-refused-each-other.md) | Two near copies refused each other at every retry | Holds |
+| [1460](1460-an-unreachable-node-exhausted-its-budget.md) | An unreachable node exhausted its budget of state changes | Holds |
