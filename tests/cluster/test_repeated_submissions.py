@@ -326,9 +326,9 @@ def test_earlier_update_that_is_lost_for_good_blocks_no_submission(cluster, near
     root = get_shard_root(cluster, 1, MEMBER)
     # The holders keep their other shards, which may be five of the parent's.
     cluster.kill(*holders[:5])
-    paths = list_shard_copies(cluster, root, holders[:5])
-    assert len(paths) == 5
-    for path in paths:
+    # A hedged upload can have left a second shard of the update on a holder.
+    assert all(list_shard_copies(cluster, root, [name]) for name in holders[:5])
+    for path in list_shard_copies(cluster, root, holders[:5]):
         path.unlink()
     cluster.start(*holders[1:5])
     set_node_states(cluster, holders[:1], "lost")
