@@ -155,7 +155,7 @@ def test_other_participant_of_two_approves_a_new_admin_key_once_its_owner_reads_
     creation = build_task_creation(scenario.ledger.head, "pair", [name, "member-06"])
     config = scenario.config.add_task(creation.config)
     config = apply_changes(config, config, [create_reader_change("members")])
-    changes = [formats.SetAggregators(removed=(name,)), create_reader_change("aggregators")]
+    changes = [formats.SetAggregators(removed=(name,)), create_reader_change("auditors")]
     assert count_approvals(config, [replace_admin_key(name)], []).participants["pair"].threshold == 2
     assert not count_approvals(config, changes, []).participants
     config = apply_changes(config, config, changes)
