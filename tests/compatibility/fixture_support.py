@@ -25,10 +25,11 @@ ADDED_KEY_PATTERNS = {
         r"/tasks/\w+/models/(has_quorum|outcomes|revoked_inputs|rollbacks|warnings)",
         "/updates/task",
     ),
+    "0.3.0": (),
 }
 # Each description that a release recorded, and today's JSON text for it.
 CHANGED_TEXTS = {
-    '"end the current[^"]*"': r'\g<0>, "if the task has finished, this only becomes its final model"',
+    '"end the current[^"]*"(?!, "if the task has finished)': r'\g<0>, "if the task has finished, this only becomes its final model"',
 }
 
 

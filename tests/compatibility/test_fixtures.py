@@ -10,6 +10,7 @@ from unittest import mock
 import pytest
 
 from fedvault import RefusedError
+from fedvault.services.storage.shard_files import HEADER_BYTES
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
@@ -39,6 +40,7 @@ FIXTURE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
 FIXTURE_SHA256 = {
     "0.1.0": "da0582357049b7bba7a01d73e27efb9c355c3a02e0d2eddd3b111fc9afbbb468",
     "0.2.0": "882843bc6e241bffc174fd053db1eb5948f02d6d91e5a7d0c53a80172b41c1b2",
+    "0.3.0": "3bb8afef102a72b171f79dfe0bd82c9656a2ad3c6ff50424c631590a4e42534b",
 }
 
 
@@ -69,6 +71,11 @@ def test_exports_verify(release, directory):
     assert release == "0.1.0" or remove_added_keys(reports, release) == expected["exports"]
 
 
+def clear_upload_fingerprint(contents):
+    """Only an upload's file has the last 64 bytes of its header set, and only from ledger version 3."""
+    return contents[: HEADER_BYTES - 64] + bytes(64) + contents[HEADER_BYTES:]
+
+
 def test_cluster_serves_and_repairs_its_history_and_runs_another_round(release, directory):
     expected = read_expected(directory)
     expected.pop("exports", None)
@@ -91,16 +98,17 @@ def test_cluster_serves_and_repairs_its_history_and_runs_another_round(release, 
         cluster.wipe(node)
         cluster.start(node)
         wait_until(lambda: all(path.exists() for path in paths))
-        assert paths and all(path.read_bytes() == shards[path] for path in paths)
+        assert paths and all(path.read_bytes() == clear_upload_fingerprint(shards[path]) for path in paths)
 
         replayed = cluster.run_cli("audit", "replay", "--round", 1, "--last-round", model.round_number)
         outcomes = [item["outcome"] for item in replayed["rounds"]]
-        third = "erased_input" if cluster.genesis.version == 2 else "model"
+        third = "erased_input" if cluster.genesis.version >= 2 else "model"
         assert outcomes == ["model", "model", third, "cancelled", *["model"] * (model.round_number - 4)]
 
 
-def test_tasks_tags_and_keys_of_release_0_2_continue(tmp_path):
-    with open_cluster(extract_fixture("0.2.0", tmp_path) / "cluster") as cluster:
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_tasks_tags_and_keys_of_a_release_continue(directory):
+    with open_cluster(directory / "cluster") as cluster:
         cluster.start()
         client = cluster.get_client("auditor-1")
         assert (client.get_model(tag="kept").round_number, client.get_model().plan.steps) == (2, 30)
