@@ -29,7 +29,9 @@ ADDED_KEY_PATTERNS = {
 }
 # Each description that a release recorded, and today's JSON text for it.
 CHANGED_TEXTS = {
-    '"end the current[^"]*"(?!, "if the task has finished)': r'\g<0>, "if the task has finished, this only becomes its final model"',
+    '"end the current[^"]*"(?!, "if the task has finished)': (
+        r'\g<0>, "if the task has finished, this only becomes its final model"'
+    ),
 }
 
 
