@@ -11,7 +11,8 @@ from fedvault import Client, RefusedError
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import create_spec
 from fedvault.adapters.writer import save_adapter
-from tests.cluster.governance_support import execute_proposal
+from fedvault.ledger.task_changes import MAX_TASK_COUNT
+from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import SMALL_MODEL, TIMEOUT
 
 MEMBER = "member-00"
@@ -106,12 +107,21 @@ class Task:
                 future.result()
 
 
+def _finish_oldest_task_at_limit(cluster):
+    """A module's tests share a cluster, and many leave their tasks running."""
+    names = read_head(cluster).config.task_names
+    if len(names) >= MAX_TASK_COUNT:
+        number = min(int(name.removeprefix("task-")) for name in names if name.startswith("task-"))
+        execute_proposal(cluster, "--finish-task", f"task-{number}")
+
+
 @contextmanager
 def create_task_factory(cluster):
     """Yield a function that creates a task with a pinned base model. Other keywords are the plan's."""
     with ExitStack() as stack:
 
         def create_task(hyperparameters=None, settings=None, model_of=None, adapter=None, **plan):
+            _finish_oldest_task_at_limit(cluster)
             number = next(_task_numbers)
             name = f"task-{number}"
             # With equal models 0, two tests could sign the same update, which the ledger refuses.
