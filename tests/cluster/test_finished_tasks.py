@@ -1,15 +1,22 @@
 """What remains possible after a task has finished: withdrawing its model, and sharing its keys."""
 
 import shutil
+from contextlib import suppress
+from functools import partial
 
 import pytest
 
 from fedvault import RefusedError
+from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.config import GROUPS, KeyId, WrappedSecret
 from fedvault.formats.key_records import SecretShare
+from fedvault.formats.model_requests import GetModelTable, ModelTable, ReadModelSlice
 from fedvault.formats.requests import GetStatus, ReadShard, Status
+from fedvault.formats.round_ids import build_round_id
 from fedvault.home.directory import Home
 from fedvault.home.identity import create_auditor_home
+from fedvault.shards.geometry import Geometry
+from fedvault.transfers.model_routes import ModelRoutes
 from tests.cluster.governance_support import (
     approve_proposal,
     create_newcomer,
@@ -17,10 +24,10 @@ from tests.cluster.governance_support import (
     read_head,
     submit_shares,
 )
-from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until, write_small_layout
 from tests.cluster.runbooks import open_runbook
 from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
-from tests.support.storage import call_node
+from tests.support.storage import call_endpoint, call_node
 
 SENDER, AUDITOR, NEW_AUDITOR = PARTICIPANTS[1], "auditor-0", "auditor-1"
 
@@ -216,3 +223,50 @@ def test_reinstated_auditor_reads_no_withheld_task_although_it_has_its_keys(clus
 
     execute_as_members(cluster, "--task", "private", "--approve-auditor", AUDITOR)
     assert client.get_update(1, SENDER, timeout=TIMEOUT).fingerprint == expected
+
+
+def test_reinstated_auditor_reads_no_withheld_model_from_a_relay_or_an_aggregator(create_cluster, tmp_path):
+    layout = write_small_layout(tmp_path, column_count=100_000)
+    cluster = create_cluster(layout=layout, aggregation={"aggregators": ["member-00"], "threshold": 1})
+    cluster.get_client().get_model(timeout=TIMEOUT).save(tmp_path / "model")
+    create_task(cluster, "private", *PARTICIPANT_OPTIONS, model=tmp_path / "model")
+    cluster.run_round(PARTICIPANTS, "private")
+    sender, round_id = cluster.get_client(SENDER), build_round_id("private", 1)
+    config = read_head(cluster).config.for_task("private")
+    routes, aggregator = (
+        ModelRoutes(cluster.genesis, config, ()),
+        config.active_aggregators["member-00"].endpoint,
+    )
+    relay = routes.relays[0]
+    geometry = Geometry(BlobHeader(round_id, MODEL_MEMBER, cluster.genesis.model_shape, config.storage.code))
+    read = ReadModelSlice(round_id, routes.list_relayed_slices(relay)[0])
+
+    def read_slice(server):
+        body = memoryview(bytearray(geometry.data_shards * geometry.chunk_bytes))
+        return call_endpoint(cluster, (AUDITOR, "client"), read, None, server, into=body)
+
+    def read_table(server):
+        return call_endpoint(cluster, (AUDITOR, "client"), GetModelTable(round_id), ModelTable, server)
+
+    def execute_and_wait(*options):
+        execute_as_members(cluster, *options)
+        height = sender.run(sender.session.ledger.read_barrier(), TIMEOUT).header.height
+        get_status = partial(call_endpoint, cluster, (SENDER, "client"), GetStatus(), Status)
+        wait_until(lambda: min(get_status(server).height for server in (relay, aggregator)) >= height)
+
+    reads = (partial(read_slice, relay), partial(read_slice, aggregator), partial(read_table, aggregator))
+    for read_model in reads:
+        read_model()
+    execute_and_wait("--finish-task", "private")
+    execute_and_wait("--suspend", AUDITOR, "--accept-risks")
+    execute_and_wait("--reinstate", AUDITOR, "--withhold-task", "private")
+    served = []
+    for read_model in reads:
+        # An aggregator also refuses once it has dropped the finished task.
+        with suppress(RefusedError):
+            read_model()
+            served.append(read_model)
+    assert not served
+
+    execute_and_wait("--task", "private", "--approve-auditor", AUDITOR)
+    read_slice(relay)

@@ -11,7 +11,8 @@ from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import GetModelTable, ModelTable, ReadModelShard, ReadModelSlice
 from fedvault.network.server import Reply
-from fedvault.runtime.tasks import ConditionWaiters
+from fedvault.remote.keyring import check_auditor_approval
+from fedvault.runtime.tasks import ConditionWaiters, run_with_timeout
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.read_limits import ReadLimiter
@@ -39,6 +40,8 @@ class ModelServer:
         self._reply_slots: defaultdict[bytes, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_REPLIES_PER_HOLDER)
         )
+        # By auditor, so that each causes at most one query to the validators at a time.
+        self._approval_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._period, self._limiter = 0.0, ReadLimiter()
         # By signer and round: the permits that have been used in this period.
         self._permits: defaultdict[tuple[str, int], set[tuple[int, bytes]]] = defaultdict(set)
@@ -55,6 +58,18 @@ class ModelServer:
         is_relay = peer.role == "storage" and is_active and (is_reader or not was_reader)
         if not (is_relay or peer.role == "auditor" or (peer.role == "member" and is_reader)):
             raise RefusedError(f"{peer.name} may not read a model")
+
+    async def _check_auditor_approval(self, name: str) -> None:
+        """An auditor from which a finished task is withheld may have its keys from an earlier term."""
+        async with self._approval_locks[name]:
+            await self._context.ledger.resolve_task()
+            await check_auditor_approval(self._context.ledger, name)
+
+    async def _authorize_reply(self, peer: Identity, round_number: int) -> None:
+        """Governance may have suspended the reader, or taken its role, during the wait for the result."""
+        if peer.role == "auditor":
+            await run_with_timeout(self._check_auditor_approval(peer.organization), WAIT_SECONDS)
+        self._authorize_reader(peer, round_number)
 
     async def _wait_for_result(
         self,
@@ -96,8 +111,7 @@ class ModelServer:
         table = await self._wait_for_result(
             request.round_number, lambda runner: runner.coordinator.model_table, bool
         )
-        # Governance may have suspended the reader, or taken its role, during the wait.
-        self._authorize_reader(peer, request.round_number)
+        await self._authorize_reply(peer, request.round_number)
         if request.is_probe:
             return None
         # The unit is one reply, because the table of a round without a model has no bytes.
@@ -113,8 +127,7 @@ class ModelServer:
         self._authorize_reader(peer, request.round_number)
         slices = range(request.slice_index, request.slice_index + 1)
         geometry, (chunks,) = await self._wait_for_chunks(request.round_number, slices)
-        # Governance may have suspended the reader, or taken its role, during the wait.
-        self._authorize_reader(peer, request.round_number)
+        await self._authorize_reply(peer, request.round_number)
         size = geometry.data_shards * geometry.chunk_bytes
         self._limiter.admit_read(peer.organization, request.round_number, size * geometry.stripe_count, size)
         return Reply(None, chunks[:size])

@@ -18,7 +18,7 @@ from fedvault.remote.new_models import (
     start_fetch,
 )
 from fedvault.services.read_limits import ReadLimiter
-from fedvault.services.storage.access import STATE_WAIT_SECONDS
+from fedvault.services.storage.access import STATE_WAIT_SECONDS, AuditorApprovals
 from fedvault.services.storage.node import NodeContext
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedTable, verify_shard
@@ -93,7 +93,7 @@ class Relay:
     """The handler of ReadModelSlice."""
 
     def __init__(self, node: NodeContext) -> None:
-        self._node = node
+        self._node, self._approvals = node, AuditorApprovals(node)
         # By task: its newest model, if this node relays it.
         self._models: dict[str, _RelayedModel] = {}
 
@@ -112,6 +112,8 @@ class Relay:
         await node.follower.wait_until(
             partial(is_round_decided, node, task, request.round_number), STATE_WAIT_SECONDS
         )
+        if peer.role == "auditor":
+            await self._approvals.check_approval(peer.organization, task)
         head, model = node.replica.find_any_task(task), self._models.get(task)
         if head and peer.role == "member":
             head.config.get_trainer(peer.organization)
