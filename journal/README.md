@@ -677,3 +677,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1460](1460-an-unreachable-node-exhausted-its-budget.md) | An unreachable node exhausted its budget of state changes | Holds |
 | [1308](1308-tests-that-exceeded-the-task-limit.md) | A module's tests exceeded the limit of 16 tasks | Holds |
 | [1309](1309-checks-after-the-third-fixes.md) | Checks after the fixes of entries 1200 to 1481 | Holds |
+| [1520](1520-withheld-model-from-relays.md) | A reinstated auditor read a withheld task's last model | Holds |
