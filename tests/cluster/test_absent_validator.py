@@ -1,5 +1,7 @@
 """A recovery without the only validator that has the latest blocks."""
 
+from fedvault.services.storage.shard_files import HEADER_BYTES
+from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 
@@ -44,8 +46,8 @@ def test_absent_validator_exits_and_rejoins_with_an_empty_directory(cluster):
         wait_for_round(cluster, name, 2)
 
 
-def test_rounds_resume_and_the_shards_of_the_lost_round_stay(cluster):
-    recover_without_round_2(cluster)
+def repeat_round_2(cluster):
+    """Return, by node, the shard files of the lost round 2."""
     nodes = cluster.list_names("storage")
     shards = {name: list(cluster.get_data_directory(name).glob("shards/*/2-*.shard")) for name in nodes}
     cluster.start(*nodes, *cluster.list_names("aggregator"))
@@ -58,6 +60,32 @@ def test_rounds_resume_and_the_shards_of_the_lost_round_stay(cluster):
         cluster.get_client(member).submit_update(update, parent=parent, timeout=TIMEOUT)
     assert len(cluster.get_client().wait_for_model(2, timeout=TIMEOUT).manifest.inputs) == 4
     assert any(shards.values())
-    for name in filter(shards.get, nodes):
+    return shards
+
+
+def test_rounds_resume_and_the_shards_of_the_lost_round_stay(cluster):
+    recover_without_round_2(cluster)
+    shards = repeat_round_2(cluster)
+    for name in filter(shards.get, shards):
         wait_until(lambda name=name: "another chain may have certified" in cluster.read_log(name))
+    assert all(path.exists() for paths in shards.values() for path in paths)
+
+
+def test_erasure_of_another_update_keeps_the_lost_rounds_shards_without_fingerprints(create_cluster):
+    cluster = create_cluster(allow_erasure=True)
+    recover_without_round_2(cluster)
+    # Before ledger version 3, the last 64 bytes of a header are padding.
+    for path in cluster.directory.glob("data/*/shards/*/2-*.shard"):
+        with path.open("r+b") as file:
+            file.seek(HEADER_BYTES - 64)
+            file.write(bytes(64))
+    shards = repeat_round_2(cluster)
+    execute_proposal(cluster, "--erase", 1, "member-00")
+    wait_until(
+        lambda: any(
+            text in cluster.read_log(name)
+            for name in shards
+            for text in ("erased the uncertified 2-", "may be an upload of an erased update")
+        )
+    )
     assert all(path.exists() for paths in shards.values() for path in paths)

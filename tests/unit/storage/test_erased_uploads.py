@@ -73,12 +73,16 @@ def test_only_uploads_with_the_erased_fingerprint_are_deleted_at_once(tmp_path, 
     assert not scenario.files.list_trash_keys()
 
 
-def test_uploads_that_have_returned_from_the_trash_are_deleted(tmp_path):
+def test_uploads_that_have_returned_from_the_trash_are_deleted_or_reported(tmp_path, caplog):
     """An adoption restores the trash. The collector keeps such files, because they have no sender."""
     scenario = UncertifiedUploads(tmp_path)
     erased_fingerprint, other_fingerprint = scenario.fingerprints
-    erased = [scenario.write_shard(3, SENDER, 0, erased_fingerprint), scenario.write_shard(3, SENDER, 2)]
+    erased, reported = (
+        [scenario.write_shard(3, SENDER, 0, erased_fingerprint)],
+        scenario.write_shard(3, SENDER, 2),
+    )
     spared = {
+        reported,
         scenario.write_shard(3, SENDER, 1, other_fingerprint),
         scenario.write_shard(3, "member-02", 0, erased_fingerprint),
         scenario.write_shard(3, "member-02", 1),
@@ -91,8 +95,12 @@ def test_uploads_that_have_returned_from_the_trash_are_deleted(tmp_path):
     node = scenario.erase_update()
     for key in (*erased, *spared):
         node.database.add_unassigned(key, 1, None, 0)
-    erase_uploads(UploadEraser(node))
+    eraser = UploadEraser(node)
+    for _ in range(2):
+        erase_uploads(eraser)
     assert set(scenario.files.list_keys()) == spared
+    (warning,) = (record.getMessage() for record in caplog.records if record.levelname == "WARNING")
+    assert str(scenario.files.get_path(reported)) in warning
 
 
 def test_upload_with_the_erased_fingerprint_is_deleted_from_the_trash_whatever_its_round(tmp_path):
@@ -131,8 +139,8 @@ def test_node_refuses_an_upload_with_an_erased_fingerprint(tmp_path):
         authorize_upload(scenario.fingerprints[0])
 
 
-def test_erasure_reaches_an_upload_of_version_2_on_a_node_that_has_lost_its_database(tmp_path):
-    """A file from before the ledger's upgrade has no fingerprint."""
+def test_erasure_deletes_an_upload_of_version_2_only_if_the_database_records_it(tmp_path):
+    """Such a file has no fingerprint, and one without a sender may be of a saved update in a lost block."""
     scenario = UncertifiedUploads(tmp_path)
     recorded, found = (scenario.write_shard(3, SENDER, variant) for variant in range(2))
     node = scenario.erase_update()
@@ -141,4 +149,4 @@ def test_erasure_reaches_an_upload_of_version_2_on_a_node_that_has_lost_its_data
     asyncio.run(Collector(node).collect_garbage())
     erase_uploads(UploadEraser(node))
     assert scenario.files.get_size(recorded) is None and not scenario.files.list_trash_keys()
-    assert scenario.files.get_size(found) is None
+    assert scenario.files.get_size(found)

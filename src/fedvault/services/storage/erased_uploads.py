@@ -3,8 +3,8 @@
 An interrupted submission of an erased update leaves such a blob, with another shard root. A file whose header
 has the erased fingerprint is deleted at once, because the ledger never certifies that fingerprint again. Not
 every file has a fingerprint, so a node also erases from its trash every uncertified upload of that member and
-task, up to the erasure's round. That also applies to a file without a fingerprint outside the trash, because
-the collector keeps one that it has found on the disk.
+task, up to the erasure's round. Outside the trash, a file with neither a fingerprint nor a sender is only
+reported: it may be a shard of another update, which a lost block has certified.
 """
 
 import asyncio
@@ -50,7 +50,7 @@ class UploadEraser:
         return key.round_number <= self._node.replica.erasure_rounds.get((key.task, blob.header.member), -1)
 
     async def _find_erased_upload(self, key: ShardKey, *, is_in_trash: bool = False) -> Blob | None:
-        """Return the blob of the file `key` if it is uncertified, and may have an erased fingerprint."""
+        """Return the blob of the file `key` if it is uncertified, and an erasure deletes it."""
         node = self._node
         try:
             consortium_id, blob = await asyncio.to_thread(
@@ -65,11 +65,17 @@ class UploadEraser:
             is_erased = self._precedes_erasure(key, blob) and self._has_round_ended(key)
         else:
             is_erased = (blob.header.member, fingerprint) in node.replica.erased_fingerprints
-        return (
-            blob
-            if is_erased and consortium_id == node.consortium_id and await self._is_uncertified(blob)
-            else None
-        )
+        if not (is_erased and consortium_id == node.consortium_id and await self._is_uncertified(blob)):
+            return None
+        if fingerprint is None and not is_in_trash and not node.database.count_sender_shards(key):
+            logger.warning(
+                "keeping %s, which may be an upload of an erased update of %s; delete it unless the ledger "
+                "has lost blocks of that round",
+                node.files.get_path(key),
+                blob.header.member,
+            )
+            return None
+        return blob
 
     async def _is_covered(self, key: ShardKey) -> bool:
         if await self._find_erased_upload(key, is_in_trash=True):
