@@ -5,19 +5,27 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import replace
+from functools import partial
 from unittest import mock
 
+import numpy as np
 import pytest
 
-from fedvault import Client, InvalidInputError, UnavailableError
+from fedvault import Client, InvalidInputError, RefusedError, UnavailableError
+from fedvault.adapters.directory import WEIGHTS_FILE
+from fedvault.adapters.reader import build_payload
+from fedvault.adapters.writer import save_adapter
+from fedvault.home.signing_log import reserve_round
 from fedvault.integrations.participant import PENDING_DIRECTORY_NAME, Participant
 from fedvault.integrations.updates import RepeatedUpdateError
 from fedvault.remote.certification import UPLOAD_STAGE
+from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.task_support import create_task
 from tests.support.deferred_timeouts import defer_timeouts
 from tests.support.interrupted_submissions import CrashError
+from tests.support.storage import delete_round_shards
 
 MEMBER = "member-00"
 
@@ -211,16 +219,45 @@ def test_momentum_follows_the_lineage_through_restarts_empty_rounds_and_rollback
 def test_round_starts_without_momentum_if_the_previous_model_is_lost(create_cluster, caplog, monkeypatch):
     cluster = create_cluster(plan={"momentum": 0.5})
     cluster.run_round()
-    latest, nodes = cluster.run_round(), cluster.list_names("storage")
-    cluster.kill(*nodes, *cluster.list_names("aggregator"))
-    for path in list((cluster.directory / "data").rglob("1-*.shard")):
-        path.unlink()
-    cluster.start(*nodes)
+    latest = cluster.run_round()
+    delete_round_shards(cluster, 1)
     monkeypatch.setattr("fedvault.integrations.participant.MOMENTUM_TIMEOUT_SECONDS", 2)
     with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
         participant.join()
     assert all((participant.start_tensors[name] == values).all() for name, values in latest.tensors.items())
     assert "round 3 starts without momentum" in caplog.text
+
+
+def test_repeated_training_is_refused_if_the_model_of_its_earlier_momentum_is_lost(
+    create_cluster, monkeypatch
+):
+    """The second training starts without momentum, and so ends far from the first."""
+    cluster = create_cluster(plan={"momentum": 0.8})
+    cluster.run_round()
+    parent, generator = cluster.run_round(), np.random.default_rng(0)
+
+    def train(participant):
+        return {name: values + training[name] for name, values in participant.start_tensors.items()}
+
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
+        participant.join()
+        training = {
+            name: (values - parent.tensors[name]).std() * generator.standard_normal(values.shape, np.float32)
+            for name, values in participant.start_tensors.items()
+        }
+        submit_other_updates(cluster, parent)
+        participant.complete_round(3, train(participant))
+    execute_proposal(cluster, "--rollback", 2)
+    delete_round_shards(cluster, 1)
+    monkeypatch.setattr("fedvault.integrations.participant.MOMENTUM_TIMEOUT_SECONDS", 2)
+    monkeypatch.setattr("fedvault.client.disclosure.MOMENTUM_READ_TIMEOUT_SECONDS", 2)
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
+        restored = participant.join()
+        assert all((participant.start_tensors[name] == item).all() for name, item in parent.tensors.items())
+        submit_update = partial(cluster.get_client(MEMBER).submit_update, parent=restored, timeout=TIMEOUT)
+        with pytest.raises(RefusedError, match="nearly equals"):
+            submit_update(train(participant))
+        assert submit_update(cluster.create_update(MEMBER, 7, restored)).round_number == restored.next_round
 
 
 def test_joining_member_waits_for_its_first_round(create_cluster, caplog):
@@ -312,6 +349,37 @@ def test_damaged_pending_update_is_discarded(cluster, participant, file_name):
     assert participant.join().next_round == parent.next_round
     update = cluster.create_update(MEMBER, parent.next_round, parent)
     assert len(participant.complete_round(parent.next_round, update).manifest.inputs) == 4
+
+
+def save_update_of_release_0_2(cluster, participant, parent):
+    """Return the payload and the directory of a pending update without a card."""
+    payload = build_payload(cluster.create_update(MEMBER, 100 + parent.next_round, parent), participant.spec)
+    path = cluster.get_home(MEMBER) / PENDING_DIRECTORY_NAME / f"round-{parent.next_round}"
+    path.parent.mkdir(exist_ok=True)
+    save_adapter(path, payload, participant.spec)
+    return payload, path
+
+
+def test_unsigned_pending_update_of_release_0_2_is_discarded(cluster, participant):
+    parent = cluster.get_client(MEMBER).wait_for_parent(timeout=TIMEOUT)
+    payload, path = save_update_of_release_0_2(cluster, participant, parent)
+    content = bytearray(payload)
+    content[-3] ^= 1
+    (path / WEIGHTS_FILE).write_bytes(content)
+    submit_other_updates(cluster, parent)
+    assert participant.join().next_round == parent.next_round
+    update = cluster.create_update(MEMBER, parent.next_round, parent)
+    assert len(participant.complete_round(parent.next_round, update).manifest.inputs) == 4
+
+
+def test_signed_pending_update_of_release_0_2_is_submitted(cluster, participant):
+    client = cluster.get_client(MEMBER)
+    parent = client.wait_for_parent(timeout=TIMEOUT)
+    payload, _ = save_update_of_release_0_2(cluster, participant, parent)
+    reserve_round(client.home, parent.next_round, compute_fingerprint(payload))
+    submit_other_updates(cluster, parent)
+    assert participant.join().round_number == parent.next_round
+    assert client.get_update(parent.next_round, MEMBER, timeout=TIMEOUT).payload == payload
 
 
 def test_member_that_cannot_compare_its_update_misses_only_that_parent(create_cluster, caplog):

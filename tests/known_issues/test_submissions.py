@@ -1,16 +1,19 @@
 """Known issues of submissions that are interrupted, or that skip the client's checks."""
 
+import asyncio
 from unittest import mock
 
 import pytest
 
 from fedvault import Client, RefusedError, UnavailableError
+from fedvault.client.simultaneous_uploads import check_simultaneous_uploads
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.interrupted_submissions import CrashError, submit_until_reserved
+from tests.support.storage import delete_round_shards
 
 MEMBER = "member-00"
 
@@ -109,3 +112,71 @@ def test_member_submits_another_update_after_a_later_task_saves_a_near_copy_of_i
     except RefusedError as error:
         assert error.code == "conflict" and "nearly equals" in str(error)
         raise KnownIssueError("the reserved update can be neither submitted nor replaced") from error
+
+
+@known_issue
+def test_member_submits_another_update_after_a_third_copy_of_its_home_hides_a_near_copy(cluster, tmp_path):
+    """The third copy replaces the first one's registration, so the second reserves its near copy."""
+    cluster.run_round().save(tmp_path / "model")
+    create_task(cluster, "second", model=tmp_path / "model")
+    for name in ("second", "third"):
+        copy_home(cluster.get_home(MEMBER), tmp_path / name)
+    update, other = (cluster.create_update(MEMBER, seed) for seed in (2, 3))
+    near_copy = {name: values * (1 + 2**-20) for name, values in update.items()}
+
+    def submit_update(client, tensors):
+        return client.submit_update(tensors, parent=client.get_model(timeout=TIMEOUT), timeout=TIMEOUT)
+
+    def submit_from_copies():
+        with pytest.raises(CrashError):
+            submit_update(third, other)
+        with (
+            mock.patch.object(second.session.ledger, "submit_record", side_effect=CrashError),
+            pytest.raises((CrashError, RefusedError)),
+        ):
+            submit_update(second, near_copy)
+
+    async def check_and_interleave(session, *arguments):
+        await check_simultaneous_uploads(session, *arguments)
+        if session is third.session:
+            raise CrashError
+        if session is not second.session:
+            await asyncio.to_thread(submit_from_copies)
+
+    with (
+        Client(tmp_path / "second", task="second") as second,
+        Client(tmp_path / "third", task="default") as third,
+    ):
+        with mock.patch("fedvault.client.submission.check_simultaneous_uploads", check_and_interleave):
+            assert submit_update(cluster.get_client(MEMBER, "default"), update).round_number == 2
+        with pytest.raises(RefusedError, match="nearly equals"):
+            submit_update(second, near_copy)
+        try:
+            submit_update(second, cluster.create_update(MEMBER, 4))
+        except RefusedError as error:
+            assert error.code == "conflict"
+            raise KnownIssueError("the member misses the round of the second task") from error
+
+
+@known_issue
+def test_own_loops_training_under_another_momentum_is_refused_without_the_previous_model(
+    create_cluster, monkeypatch
+):
+    cluster = create_cluster(plan={"momentum": 0.8})
+    previous, parent, client = cluster.run_round(), cluster.run_round(), cluster.get_client(MEMBER)
+    update = cluster.create_update(MEMBER, 3, parent)
+    with_momentum = {
+        name: values + 0.8 * (parent.tensors[name] - previous.tensors[name])
+        for name, values in update.items()
+    }
+    client.submit_update(with_momentum, parent=parent, timeout=TIMEOUT)
+    cluster.run_round(cluster.members[1:])
+    execute_proposal(cluster, "--rollback", 2)
+    delete_round_shards(cluster, 1)
+    monkeypatch.setattr("fedvault.client.disclosure.MOMENTUM_READ_TIMEOUT_SECONDS", 2)
+    try:
+        client.submit_update(update, parent=parent, timeout=TIMEOUT)
+    except RefusedError as error:
+        assert error.code == "replay"
+        return
+    raise KnownIssueError("two rounds have certified the same training")

@@ -116,3 +116,12 @@ def read_fingerprints(cluster, round_numbers):
         for round_number in round_numbers
         for member in ("", *cluster.members)
     }
+
+
+def delete_round_shards(cluster, round_number):
+    """Delete every shard of the round's updates and model. The aggregators stay down."""
+    nodes = cluster.list_names("storage")
+    cluster.kill(*nodes, *cluster.list_names("aggregator"))
+    for path in list((cluster.directory / "data").rglob(f"{round_number}-*.shard")):
+        path.unlink()
+    cluster.start(*nodes)

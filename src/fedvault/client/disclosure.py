@@ -52,7 +52,7 @@ class ComparisonError(RefusedError):
 
 
 class Sketch(NamedTuple):
-    """What `record_sketch` has kept of an update."""
+    """What the home has kept of an update or a model."""
 
     content: bytes
 
@@ -230,10 +230,27 @@ async def _measure_distances(
     return _compute_distance(earlier_elements, elements), _compute_distance(parent, earlier_elements)
 
 
-async def _read_momentum(session: Session, head: Head, state: RoundState) -> tuple[float, bytes] | None:
-    """Return the momentum of that round and the sketch of its parent's parent, if it has both."""
+async def _fetch_model_sketch(session: Session, reference: ModelReference) -> bytes | None:
+    """If the model is unreadable, return the sketch that an integration has kept in the home, if any."""
     from fedvault.client.sketches import compute_sketch
 
+    try:
+        model = await asyncio.wait_for(
+            read_model(session, reference.round_number), MOMENTUM_READ_TIMEOUT_SECONDS
+        )
+    except (FedvaultError, TimeoutError):
+        sketch = _read_sketch(session, reference.fingerprint)
+        return sketch.content if sketch else None
+    return compute_sketch(session.model_layout.get_elements(model.payload))
+
+
+async def _read_momentum(
+    session: Session, head: Head, state: RoundState, model_sketches: dict[RoundId, bytes | None]
+) -> tuple[float, bytes] | None:
+    """Return the momentum of that round and the sketch of its parent's parent, if it has both.
+
+    `model_sketches` has the results of earlier calls, so that an unreadable model costs one timeout.
+    """
     ledger = session.ledger
     config = (await ledger.get_config(state.config_digest)).for_task(ledger.task)
     assert state.parent is not None
@@ -241,14 +258,9 @@ async def _read_momentum(session: Session, head: Head, state: RoundState) -> tup
         return None
     if (previous := (await get_round_state(ledger, head, state.parent.round_number)).parent) is None:
         return None
-    try:
-        model = await asyncio.wait_for(
-            read_model(session, previous.round_number), MOMENTUM_READ_TIMEOUT_SECONDS
-        )
-    except (FedvaultError, TimeoutError):
-        # The model may be lost. Without it, the larger radius applies.
-        return None
-    return momentum, compute_sketch(session.model_layout.get_elements(model.payload))
+    if (round_id := ledger.get_round_id(previous.round_number)) not in model_sketches:
+        model_sketches[round_id] = await _fetch_model_sketch(session, previous)
+    return (momentum, sketch) if (sketch := model_sketches[round_id]) else None
 
 
 async def _refuse_near_copy(
@@ -259,6 +271,7 @@ async def _refuse_near_copy(
     elements: "Elements",
     read_parent: Callable[[], Awaitable[CertifiedModel]],
     read_current_momentum: Callable[[], Awaitable[tuple[float, bytes] | None]],
+    model_sketches: dict[RoundId, bytes | None],
 ) -> None:
     """Raise RefusedError if `elements` nearly equal `earlier`, the member's update of the round `state`.
 
@@ -270,7 +283,7 @@ async def _refuse_near_copy(
     distances = await _measure_distances(session, earlier, elements, read_parent)
     if earlier is None or distances is None or not all(map(math.isfinite, distances)):
         return
-    found = await _read_momentum(session, head, state)
+    found = await _read_momentum(session, head, state, model_sketches)
     if found is None and (current := await read_current_momentum()):
         found = 0.0, current[1]
     if found:
@@ -332,7 +345,8 @@ class _Comparison:
         # The member may no longer read the models of another task.
         self._read_parent = partial(read_model, session, parent.round_number)
         head = session.ledger.head
-        self._read_momentum = partial(_read_momentum, session, head, head.state.round)
+        self._model_sketches: dict[RoundId, bytes | None] = {}
+        self._read_momentum = partial(_read_momentum, session, head, head.state.round, self._model_sketches)
         key = parent.fingerprint, blake3(payload).digest()
         self._distinct_updates = session.distinct_updates.get(key, set())
         session.distinct_updates = {key: self._distinct_updates}
@@ -348,7 +362,14 @@ class _Comparison:
         if (state.round_id, fingerprint) not in self._distinct_updates:
             earlier = await fetch_earlier()
             await _refuse_near_copy(
-                session, head, state, earlier, self._elements, self._read_parent, self._read_momentum
+                session,
+                head,
+                state,
+                earlier,
+                self._elements,
+                self._read_parent,
+                self._read_momentum,
+                self._model_sketches,
             )
             if isinstance(earlier, memoryview):
                 self._distinct_updates.add((state.round_id, fingerprint))

@@ -22,11 +22,13 @@ from fedvault.adapters.writer import CARD_FILE, has_saved_config, save_adapter
 from fedvault.client.api import Client
 from fedvault.client.disclosure import ComparisonError
 from fedvault.client.results import Model
+from fedvault.client.sketches import compute_sketch
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.plans import Plan, parse_plan
-from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id
 from fedvault.formats.spec import AdapterSpec
+from fedvault.home.signing_log import read_reservation
 from fedvault.home.training_log import TrainingLog
 from fedvault.integrations.deadlines import Deadline, RoundTime
 from fedvault.integrations.updates import (
@@ -63,11 +65,16 @@ def _format_checksum(payload: Buffer) -> str:
     return f"{_CHECKSUM_LABEL}{blake3(payload).hexdigest()}"
 
 
+def _has_checksum(path: Path) -> bool:
+    """A pending update of release 0.2 has none."""
+    return (path / CARD_FILE).is_file() and _CHECKSUM_LABEL.encode() in (path / CARD_FILE).read_bytes()
+
+
 def _is_damaged(path: Path, spec: AdapterSpec) -> bool:
-    """Return whether a pending update differs from what was saved. One of release 0.2 has no checksum."""
-    card_path, weights_path = path / CARD_FILE, path / WEIGHTS_FILE
-    if not card_path.is_file() or _CHECKSUM_LABEL.encode() not in (card := card_path.read_bytes()):
+    """Return whether a pending update differs from its checksum."""
+    if not _has_checksum(path):
         return False
+    card, weights_path = (path / CARD_FILE).read_bytes(), path / WEIGHTS_FILE
     has_files = weights_path.is_file() and has_saved_config(path, spec)
     return not has_files or _format_checksum(weights_path.read_bytes()).encode() not in card
 
@@ -101,6 +108,8 @@ class Participant:
         self._replay_counts = Counter[int]()
         self._earlier_round = 0
         self.start_tensors: Tensors = {}
+        # The fingerprint and the sketch of the model that gave the latest momentum term.
+        self._momentum_sketch: tuple[bytes, bytes] | None = None
         self.deadline = Deadline(self._read_round_time)
 
     def close(self) -> None:
@@ -219,6 +228,9 @@ class Participant:
         check_range(update, self._parent.tensors)
         for untrained in (self._parent.tensors, self.start_tensors):
             check_changed(update, untrained)
+        if self._momentum_sketch:
+            # The check for near copies needs that term's direction, also if the model is then unreadable.
+            TrainingLog(self._client.home).record_sketch(*self._momentum_sketch)
         pending_path = self._get_pending_path(round_number)
         if not pending_path.is_dir():
             create_directory(self._pending_directory, 0o700)
@@ -278,6 +290,8 @@ class Participant:
                 # That model may be lost, or date from before the member joined.
                 _logger.warning("round %d starts without momentum: %s", model.next_round, error)
                 return model.tensors
+        elements = PayloadLayout(previous.spec, "float32").get_elements(previous.payload)
+        self._momentum_sketch = bytes.fromhex(previous.fingerprint), compute_sketch(elements)
         return add_momentum(model.tensors, previous.tensors, model.plan.momentum)
 
     def _read_parent_of_model(self, model: Model) -> Model:
@@ -297,9 +311,16 @@ class Participant:
                 shutil.rmtree(path)
 
     def _remove_damaged_update(self, parent: Model) -> None:
+        """An update without a checksum stays only if the home has a reserved fingerprint to verify it."""
         path = self._get_pending_path(parent.next_round)
+        round_id = build_round_id(self._client.task, parent.next_round)
         if _is_damaged(path, parent.spec):
             _logger.warning("round %d: discarding the damaged update in %s", parent.next_round, path)
+            shutil.rmtree(path)
+        elif path.is_dir() and not _has_checksum(path) and not read_reservation(self._client.home, round_id):
+            _logger.warning(
+                "round %d: discarding the update in %s, which has no checksum", parent.next_round, path
+            )
             shutil.rmtree(path)
 
     def _list_pending_paths(self) -> dict[Path, int]:
