@@ -678,3 +678,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1308](1308-tests-that-exceeded-the-task-limit.md) | A module's tests exceeded the limit of 16 tasks | Holds |
 | [1309](1309-checks-after-the-third-fixes.md) | Checks after the fixes of entries 1200 to 1481 | Holds |
 | [1520](1520-withheld-model-from-relays.md) | A reinstated auditor read a withheld task's last model | Holds |
+| [1561](1561-erasure-deleted-shards-of-lost-blocks.md) | An erasure deleted the shards of another update, whose block a recovery had lost | Holds |
+| [1562](1562-near-copy-without-the-previous-model.md) | Repeated training passed if the model of its momentum term was unreadable | Holds |
+| [1563](1563-pending-updates-of-release-0-2.md) | A damaged pending update of release 0.2 was certified | Holds |
+| [1564](1564-third-copy-replaces-a-registration.md) | A third copy of a home hides a registered upload | Holds |
