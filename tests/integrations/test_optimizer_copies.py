@@ -14,13 +14,20 @@ import numpy as np
 import torch
 from torch.nn.utils import parameters_to_vector
 
-from fedvault import InvalidInputError
-from fedvault.adapters.peft_models import get_adapter_parameters
+from fedvault import Client, InvalidInputError
+from fedvault.adapters.peft_models import get_adapter_parameters, load_adapter_tensors
 from fedvault.integrations.optimizers import find_unmanaged_tensors
+from tests.cluster.harness import TIMEOUT
 from tests.integrations import training
 from tests.integrations.tasks import MEMBER
-from tests.integrations.trainers import create_trainer
-from tests.integrations.wrapper_client import LEARNING_RATE, MAX_DISTANCE, WrapperClient
+from tests.integrations.trainers import copy_adapter, create_trainer
+from tests.integrations.wrapper_client import (
+    LEARNING_RATE,
+    MAX_DISTANCE,
+    MaskedOptimizer,
+    StandaloneOptimizer,
+    WrapperClient,
+)
 
 
 @pytest.fixture(scope="module")
@@ -364,3 +371,106 @@ def test_heap_search_count_does_not_grow_with_the_optimizer_count(create_task):
             client.run_rounds()
         assert_trained_from_parents(task, [1])
     assert search_counts[1] == search_counts[0] > 0
+
+
+class RescaledMasterWeights(MasterWeights):
+    """The parameters never equal the master weights."""
+
+    def step(self):
+        super().step()
+        for parameter in self.masters:
+            parameter.detach().mul_(0.999)
+
+
+@pytest.mark.parametrize("create_optimizer", [StandaloneOptimizer, RescaledMasterWeights])
+def test_flower_client_that_restores_weights_without_a_torch_optimizer_is_refused(
+    create_task, create_optimizer
+):
+    task = create_task(last_round=2)
+    with task.run_responding_peers(), pytest.raises(InvalidInputError, match="does not depend"):
+        WrapperClient(task, create_optimizer).run_rounds()
+    current = task.client.get_round()
+    assert (current.round_number, current.updates) == (2, [])
+
+
+def test_master_weights_are_refused_although_the_client_rescales_its_result(create_task):
+    task = create_task(last_round=2)
+    client = WrapperClient(task, MasterWeights)
+    fit = client.fit
+
+    def fit_and_rescale(parameters, config):
+        trained = fit(parameters, config)[0]
+        arrays = [(start + result) / 2 for start, result in zip(parameters, trained, strict=True)]
+        load_adapter_tensors(client.model, dict(zip(client.names, arrays, strict=True)))
+        return arrays, 1, {}
+
+    client.fit = fit_and_rescale
+    with task.run_responding_peers(), pytest.raises(InvalidInputError, match="AdamW trains master weights"):
+        client.run_rounds()
+    current = task.client.get_round()
+    assert current.updates == []
+    assert_trained_from_parents(task, range(1, current.round_number))
+
+
+class HandwrittenRuleClient(WrapperClient):
+    """Loads and trains only lora_B, and each result is nearer to the previous one than to its parent."""
+
+    call_count = 0
+
+    def fit(self, parameters, config):
+        self.call_count += 1
+        received = {
+            name: array for name, array in zip(self.names, parameters, strict=True) if "lora_B" in name
+        }
+        load_adapter_tensors(self.model, copy_adapter(self.model, self.task.spec) | received)
+        self.model(input_ids=torch.arange(8)[None])
+        for name, parameter in self.model.named_parameters():
+            if "lora_B" in name:
+                parameter.detach().add_(0.05)
+        return list(copy_adapter(self.model, self.task.spec).values()), 1, {}
+
+
+def test_correct_client_without_a_torch_optimizer_is_accepted_after_one_further_call(create_task):
+    task = create_task(last_round=3)
+    client = HandwrittenRuleClient(task, list)
+    load_adapter_tensors(client.model, task.client.get_model(0).tensors)
+
+    def submit_peer_updates():
+        parent = task.client.get_model()
+        update = {
+            name: values - np.float32(0.03 * ("lora_B" in name)) for name, values in parent.tensors.items()
+        }
+        for member in task.cluster.members[1:]:
+            with Client(task.cluster.get_home(member), task=task.name) as peer:
+                peer.submit_update(update, parent=parent, timeout=TIMEOUT)
+
+    task.submit_peer_updates = submit_peer_updates
+    with task.run_responding_peers():
+        client.run_rounds()
+    assert client.call_count == 4
+    for parent in task.get_models(MEMBER)[:-1]:
+        update = task.client.get_update(parent.round_number + 1, MEMBER).tensors
+        for name, values in parent.tensors.items():
+            assert np.array_equal(update[name], values + np.float32(0.05 * ("lora_B" in name)))
+
+
+def test_wrapper_is_found_after_gc_freeze(create_task):
+    task = create_task(last_round=2)
+    client = WrapperClient(task, Wrapper)
+    gc.freeze()
+    try:
+        with task.run_responding_peers():
+            client.run_rounds()
+    finally:
+        gc.unfreeze()
+    assert_trained_from_parents(task, [1, 2])
+
+
+@pytest.mark.parametrize("run_script", [run_callback, run_flower])
+def test_new_process_keeps_the_masks_and_counters_of_a_constructor(create_task, tmp_path, run_script):
+    task = create_task(last_round=3)
+    with task.run_responding_peers():
+        WrapperClient(task, Wrapper).run_rounds(1)
+        task.roll_back(0)
+        run_script(task, tmp_path, MaskedOptimizer)
+    assert_trained_from_parents(task, [3])

@@ -16,7 +16,9 @@ from tests.integrations.trainers import (
     TinyStream,
     assert_equal_tensors,
     copy_adapter,
+    create_compiled_trainer,
     create_trainer,
+    save_compiled_checkpoint,
 )
 
 
@@ -152,6 +154,17 @@ def test_trainer_of_a_compiled_model_resumes(create_task, tmp_path):
     assert not any(
         np.array_equal(recorder.adapters[0][name], parent[name]) for name in parent if "lora_B" in name
     )
+
+
+def test_checkpoint_of_a_compiled_model_with_add_callback_has_the_adapter(create_task, tmp_path):
+    task = create_task(steps=4, last_round=1)
+    expected = save_compiled_checkpoint(task, tmp_path)
+    stored = load_file(tmp_path / "checkpoint-2" / "adapter_model.safetensors")
+    assert stored.keys() == expected.keys()
+    assert_equal_tensors(stored, expected)
+    with task.run_responding_peers():
+        create_compiled_trainer(task, tmp_path).train(resume_from_checkpoint=True)
+    assert len(task.get_models(MEMBER)) == 2
 
 
 def test_resumed_round_has_a_whole_pass_through_its_stream(create_task, tmp_path):

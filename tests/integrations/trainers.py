@@ -3,6 +3,7 @@
 import time
 
 import numpy as np
+import pytest
 import torch
 from transformers import Trainer, TrainerCallback, TrainingArguments
 
@@ -81,6 +82,22 @@ def create_trainer(
     for item in callbacks if is_added_later else ():
         trainer.add_callback(item)
     return trainer, callbacks[1]
+
+
+def create_compiled_trainer(task, directory, **options):
+    model = torch.compile(training.load_tiny_model(), backend="eager")
+    return create_trainer(task, directory, model=model, remove_unused_columns=False, **options)[0]
+
+
+def save_compiled_checkpoint(task, directory):
+    """Return the adapter of step 2, at which a Trainer with add_callback saves a checkpoint and crashes."""
+    trainer = create_compiled_trainer(
+        task, directory, is_added_later=True, save_strategy="steps", save_steps=2
+    )
+    trainer.add_callback(training.CrashCallback())
+    with pytest.raises(training.CrashError):
+        trainer.train()
+    return copy_adapter(trainer.model, task.spec)
 
 
 def assert_equal_tensors(actual, expected):

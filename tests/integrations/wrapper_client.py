@@ -14,6 +14,47 @@ LEARNING_RATE, STEP_COUNT = 1e-4, 4
 MAX_DISTANCE = 20 * LEARNING_RATE
 
 
+class StandaloneOptimizer:
+    """Sign descent on its own copy of the weights, without any torch optimizer."""
+
+    def __init__(self, parameters):
+        self.parameters, self.copies = parameters, {}
+
+    def zero_grad(self):
+        for parameter in self.parameters:
+            parameter.grad = None
+
+    @torch.no_grad()
+    def step(self):
+        for parameter in self.parameters:
+            copy = self.copies.setdefault(parameter, parameter.detach().clone())
+            parameter.copy_(copy.sub_(LEARNING_RATE * parameter.grad.sign()))
+
+
+class MaskedOptimizer(torch.optim.Optimizer):
+    """SGD with momentum. Its constructor creates masks and a counter in the state, as that of SPAM does."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": LEARNING_RATE})
+        self.state |= {parameter: {"mask": torch.rand_like(parameter) < 0.5} for parameter in parameters} | {
+            "step_number": 1
+        }
+
+    def load_state_dict(self, state_dict):
+        """torch converts each tensor to its parameter's dtype."""
+        super().load_state_dict(state_dict)
+        for parameter in self.param_groups[0]["params"]:
+            self.state[parameter]["mask"] = self.state[parameter]["mask"].bool()
+
+    @torch.no_grad()
+    def step(self, closure=None):
+        for parameter in self.param_groups[0]["params"]:
+            entries = self.state[parameter]
+            moment = entries.setdefault("moment", torch.zeros_like(parameter)).lerp_(parameter.grad, 0.1)
+            parameter.sub_(LEARNING_RATE * entries["mask"] * moment.sign())
+        self.state["step_number"] += 1
+
+
 class WrapperClient(NumPyClient):
     """With `is_kept`, one optimizer trains all rounds. Otherwise each call creates one, which stays alive."""
 

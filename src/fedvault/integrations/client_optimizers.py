@@ -3,7 +3,7 @@
 import logging
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from fedvault.adapters.peft_models import get_adapter_parameters
@@ -51,6 +51,8 @@ class ClientOptimizers:
         # Other optimizers, by id, with their tensors that differed from the adapter's at the first step.
         self._other_optimizers: dict[int, tuple[Any, list[Any]]] = {}
         self._other_tensors: set[Any] = set()
+        # The class of such an optimizer, and the parameters that one of those tensors has equaled since.
+        self._master_weights: list[tuple[str, Sequence[Any]]] = []
         # By the id of an optimizer. One that takes no step may be garbage of an earlier call.
         self._stale_locations: dict[int, str] = {}
         found = optimizers.find_outermost_optimizers(self._parameters)
@@ -65,6 +67,9 @@ class ClientOptimizers:
         self._step_counts[id(optimizer)] += 1
         if id(optimizer) not in self._wrappers:
             self._record_other_optimizer(optimizer)
+            # The client may rescale the adapter after its last step.
+            if self._step_counts[id(optimizer)] == 2:
+                self._record_master_weights(*self._other_optimizers[id(optimizer)])
         elif self._step_counts[id(optimizer)] <= optimizers.COPY_SEARCH_STEP_COUNT:
             for wrapper in self._wrappers[id(optimizer)]:
                 self._find_weight_copies(wrapper)
@@ -75,6 +80,10 @@ class ClientOptimizers:
             entries = optimizers.list_state_tensors(optimizer, self._parameters)
             self._keys.observed_keys |= {key for key, _, _ in entries}
             self._keys.copy_locations |= {name for name, _ in self._find_unmanaged_tensors(optimizer)}
+
+    def has_trained_adapter(self) -> bool:
+        """Return whether a torch optimizer of any of the adapter's parameters has taken a step."""
+        return not self._get_trained_tensors().isdisjoint(self._parameters)
 
     def check_tensors(self) -> None:
         """Raise InvalidInputError if an optimizer began with earlier training outside its state."""
@@ -95,27 +104,32 @@ class ClientOptimizers:
         ]
         self._other_optimizers[id(optimizer)] = optimizer, different
 
+    def _record_master_weights(self, optimizer: Any, tensors: list[Any]) -> None:
+        layouts = optimizers.WeightLayouts(optimizer, self._parameters)
+        for tensor in tensors:
+            if tensor.any() and (parts := layouts.find_equal_weights(tensor)):
+                self._master_weights.append((type(optimizer).__name__, parts))
+
     def _check_master_weights(self) -> None:
         """Master weights end in parameters that no optimizer has trained. A personal model's do not."""
-        trained = {
+        for optimizer, tensors in self._other_optimizers.values():
+            self._record_master_weights(optimizer, tensors)
+        trained = self._get_trained_tensors()
+        for name, parts in self._master_weights:
+            if trained.isdisjoint(parts):
+                raise InvalidInputError(
+                    f"{name} trains master weights that differed from the adapter at its first step. Copy "
+                    "the received arrays into them in each call"
+                )
+
+    def _get_trained_tensors(self) -> set[Any]:
+        return {
             tensor
             for optimizer in self._optimizers
             for item in optimizers.list_optimizers(optimizer)
             if self._step_counts[id(item)]
             for tensor in optimizers.get_optimized_tensors(item)
         }
-        for optimizer, tensors in self._other_optimizers.values():
-            layouts = optimizers.WeightLayouts(optimizer, self._parameters)
-            for tensor in tensors:
-                if (
-                    tensor.any()
-                    and (parts := layouts.find_equal_weights(tensor))
-                    and trained.isdisjoint(parts)
-                ):
-                    raise InvalidInputError(
-                        f"{type(optimizer).__name__} trains master weights that differed from the adapter at "
-                        "its first step. Copy the received arrays into them in each call"
-                    )
 
     def _find_weight_copies(self, optimizer: Any) -> None:
         self._keys.copy_keys |= optimizers.find_weight_copy_keys(optimizer, self._parameters)

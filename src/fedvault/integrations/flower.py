@@ -101,7 +101,7 @@ class _FlowerMember:
         self._previous_update: Tensors | None = None
         self._state_keys = StateKeys() if _HAS_PEFT else None
         self._clear_once: Callable[[Any], None] | None = None
-        self._is_model_observed = self._is_dependence_checked = False
+        self._is_training_observed = self._is_dependence_checked = False
 
     def report_metrics(self, model: Model, names: Sequence[str]) -> None:
         """A report is permanent. If no PeftModel ran, it waits for a training call that passes its checks."""
@@ -159,7 +159,7 @@ class _FlowerMember:
         start_time = time.monotonic()
         update = self._call_train(train_config, start)
         self._step_seconds = (time.monotonic() - start_time) / steps if steps else 0.0
-        if not self._is_model_observed and self._needs_dependence_check(model, start, update):
+        if not self._is_training_observed and self._needs_dependence_check(model, start, update):
             _logger.info(
                 "round %d: training again to check that the client loads the model", model.next_round
             )
@@ -195,8 +195,8 @@ class _FlowerMember:
         ):
             tensors = self._node.train(self._order_tensors(start), config)
         update = PayloadLayout(spec).get_tensors(build_payload(tensors, spec))
-        self._is_model_observed = bool(observer and observer.check_update(update))
-        if observer and self._is_model_observed:
+        self._is_training_observed = bool(observer and observer.has_observed_training())
+        if observer and observer.check_update(update):
             return observer.remove_load_rounding(update)
         if not self._allow_unchecked_model:
             raise InvalidInputError(

@@ -204,6 +204,10 @@ class ModelObserver:
                 )
         return True
 
+    def has_observed_training(self) -> bool:
+        """Return whether a torch optimizer trained the model. Other code can hide earlier weights."""
+        return self._optimizers is not None and self._optimizers.has_trained_adapter()
+
     def remove_load_rounding(self, update: Tensors) -> Tensors:
         """Return `update` without the rounding that loading `start` into a 16-bit adapter has added.
 

@@ -275,15 +275,18 @@ def find_outermost_optimizers(parameters: Iterable[Any] | None = None) -> list[A
 
 
 def _reset_untrained_state(optimizer: Any) -> bool:
-    """Return whether the state has only zeros and copies of the weights, and if so reset the copies."""
+    """Return whether the state has only what a constructor creates, and if so reset its copies.
+
+    That is copies of the weights, zeros, boolean masks, and counters that belong to no parameter.
+    """
     state = get_state(optimizer)
     parameters = [key for key in state if isinstance(key, torch.Tensor)]
-    if len(parameters) != len(state):
+    if any(not isinstance(key, torch.Tensor) and not isinstance(value, int) for key, value in state.items()):
         return False
     keys = find_weight_copy_keys(optimizer, parameters)
     copy_ids = {id(value) for key, _, value in list_state_tensors(optimizer, parameters) if key in keys}
-    values = (value for entries in state.values() for _, value in _flatten_entries("", entries))
-    if not all(id(value) in copy_ids or _is_zero(value) for value in values):
+    values = (value for parameter in parameters for _, value in _flatten_entries("", state[parameter]))
+    if not all(id(value) in copy_ids or _is_zero(value) or _is_mask(value) for value in values):
         return False
     reset_weight_copies(optimizer, parameters, keys)
     return True
@@ -312,6 +315,10 @@ def _is_zero(value: Any) -> bool:
     if type(value) in _PLAIN_TENSOR_TYPES:
         return value.layout == torch.strided and not value.any()
     return isinstance(value, int | float) and value == 0
+
+
+def _is_mask(value: Any) -> bool:
+    return type(value) in _PLAIN_TENSOR_TYPES and value.dtype == torch.bool
 
 
 def clear_state(optimizer: Any) -> None:

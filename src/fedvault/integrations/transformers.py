@@ -156,8 +156,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         if trainer_plan.configure_length(args, state, self.plan.last_round, self._steps_per_round):
             self._planned_last_round = self.plan.last_round
         self._has_own_scheduler = kwargs["lr_scheduler"] is not None
-        if hasattr(kwargs["model"], "_orig_mod") and (trainer := trainer_plan.find_trainer(state)):
-            _checkpoint_inner_model(trainer)
+        _checkpoint_inner_model(kwargs["model"], state)
 
     def on_train_begin(
         self, args: Any, state: Any, control: Any, *, model: Any, optimizer: Any, **kwargs: Any
@@ -172,6 +171,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         loop_args = args
         if args is not self._args:
             args = self._args = trainer_plan.copy_arguments(args, state)
+            _checkpoint_inner_model(model, state)
 
         def join(participant: Participant) -> _Parent:
             check_base_model(
@@ -495,8 +495,10 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             )
 
 
-def _checkpoint_inner_model(trainer: Any) -> None:
+def _checkpoint_inner_model(outer_model: Any, state: Any) -> None:
     """For a compiled PeftModel, the Trainer would save no tensor of the adapter, and load a whole model."""
+    if not (hasattr(outer_model, "_orig_mod") and (trainer := trainer_plan.find_trainer(state))):
+        return
     model, save = unwrap_model(trainer.model), trainer._save
     trainer._save = lambda directory=None, state_dict=None: save(directory, model.state_dict())
     trainer._load_from_checkpoint = partial(load_adapter_checkpoint, model)

@@ -78,18 +78,21 @@ def is_nearest_to_parent(update: Tensors, parent: Tensors, earlier_weights: Iter
 def check_dependence(train: Callable[[Tensors], Tensors], parent: Tensors, update: Tensors) -> None:
     """Raise InvalidInputError unless `train`, which returned `update` for `parent`, starts from its argument.
 
-    `train` is called once, with a random offset of the update's magnitude added to `parent`.
+    `train` is called once, with a random offset of the update's magnitude added to the tensors of `parent`
+    that `update` has changed. `train` need not load the frozen ones.
     """
     generator = np.random.default_rng()
-    element_count = sum(values.size for values in parent.values())
+    changed = {name: values for name, values in parent.items() if not np.array_equal(values, update[name])}
+    changed = changed or dict(parent)
+    element_count = sum(values.size for values in changed.values())
     squared_norm = max(
         _compute_squared_distance(update, parent),
-        _MIN_RELATIVE_OFFSET**2 * _compute_squared_distance(parent, _create_zeros(parent)),
+        _MIN_RELATIVE_OFFSET**2 * _compute_squared_distance(changed, _create_zeros(changed)),
     )
     scale = np.float32(np.sqrt(squared_norm / element_count))
-    perturbed = {
+    perturbed = dict(parent) | {
         name: values + scale * generator.standard_normal(values.shape, np.float32)
-        for name, values in parent.items()
+        for name, values in changed.items()
     }
     result = train(perturbed)
     retained_fraction = sum(
@@ -100,5 +103,6 @@ def check_dependence(train: Callable[[Tensors], Tensors], parent: Tensors, updat
         raise InvalidInputError(
             "the training result does not depend on the parameters that the client receives: it kept "
             f"{retained_fraction:.0%} of a random offset, expected about 100%. Load them before training, "
-            "with set_peft_model_state_dict; load_state_dict(strict=False) ignores PEFT's tensor names"
+            "with set_peft_model_state_dict; load_state_dict(strict=False) ignores PEFT's tensor names. "
+            "Reset any other copy of the weights to them"
         )

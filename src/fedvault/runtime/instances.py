@@ -18,4 +18,6 @@ def find_instances(base: type, is_selected: Callable[[type], bool] = lambda _: T
         classes += subclasses.values()
         seen_ids.update(subclasses)
     selected = {id(owner): owner for owner in classes if is_selected(owner)}
+    # gc.get_referrers omits frozen objects. A second gc.freeze would also keep newer cycles from being freed.
+    gc.unfreeze()
     return [item for item in gc.get_referrers(*selected.values()) if id(type(item)) in selected]
