@@ -682,3 +682,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1562](1562-near-copy-without-the-previous-model.md) | Repeated training passed if the model of its momentum term was unreadable | Holds |
 | [1563](1563-pending-updates-of-release-0-2.md) | A damaged pending update of release 0.2 was certified | Holds |
 | [1564](1564-third-copy-replaces-a-registration.md) | A third copy of a home hides a registered upload | Holds |
+| [1540](1540-flower-training-without-a-torch-optimizer.md) | Flower training without a torch optimizer | Holds |
+| [1541](1541-master-weights-and-a-rescaled-result.md) | Master weights and a rescaled result | Holds |
+| [1542](1542-objects-that-gc-freeze-hid.md) | Objects that gc.freeze hid | Holds |
+| [1543](1543-no-time-for-a-second-flower-call.md) | No time for a second Flower call | Holds |
+| [1544](1544-a-compiled-model-with-add-callback.md) | A compiled model with add_callback | Holds |
+| [1545](1545-masks-and-counters-of-a-constructor.md) | Masks and counters of a constructor | Holds |
