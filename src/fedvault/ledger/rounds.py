@@ -60,7 +60,9 @@ def certify_update(transition: Transition, record: UpdateRecord) -> None:
         raise ConflictError(member, statement.round_id, existing.ledger_index)
     authorization.check_statement(transition.genesis, round_state, transition.round_config, statement)
     authorization.check_running(transition.config)
-    check_submit_key_count(tables, statement.round_id, transition.config.members_by_name[member])
+    if transition.has_history:
+        # A partial row can be full without the round's first keys, and would refuse a valid update.
+        check_submit_key_count(tables, statement.round_id, transition.config.members_by_name[member])
     fingerprint_key = build_key(Table.FINGERPRINT, fingerprint, member)
     if earlier := tables.get(fingerprint_key, FingerprintEntry):
         authorization.check_replay(earlier, transition.state, member, fingerprint)

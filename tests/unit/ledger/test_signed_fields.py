@@ -9,9 +9,11 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord
 from fedvault.formats.statements import AttestedManifest, Exclusion
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.executor import apply_block
 from fedvault.ledger.round_keys import MAX_KEYS_PER_ROUND
-from tests.support.consortium import Consortium
-from tests.support.governance import create_key_rotation
+from fedvault.ledger.tables import PartialTables
+from tests.support.consortium import Consortium, get_key
+from tests.support.governance import build_key_edit, create_edit, create_key_rotation
 from tests.support.memory_store import MemoryStore
 from tests.unit.ledger.support import MEMBER, MEMBERS, commit_updates, get_outcome
 
@@ -121,6 +123,23 @@ def test_round_takes_no_update_under_a_key_that_it_cannot_record(consortium, led
         rotate_key(consortium, ledger, "submit")
         outcomes.append(get_outcome(ledger, consortium.create_update(ledger.head, MEMBER)))
     assert outcomes == ["valid"] * (MAX_KEYS_PER_ROUND - 1) + ["unauthorized"]
+
+
+def test_replica_without_history_accepts_an_update_under_a_recorded_key_that_has_returned(consortium, ledger):
+    """The replica starts after the first edit, so its row fills up without the round's first key."""
+    update = consortium.create_update(ledger.head, MEMBER)
+    rotate_key(consortium, ledger, "submit")
+    tables, edit = PartialTables({}.get), build_key_edit(MEMBER, "submit", get_key(MEMBER, "submit"))
+
+    def commit_and_replay(record):
+        parent = ledger.head
+        snapshot = consortium.commit(ledger, record)
+        assert apply_block(ledger.genesis, parent, snapshot.block, tables).state == snapshot.state
+
+    for _ in range(MAX_KEYS_PER_ROUND - 1):
+        commit_and_replay(create_key_rotation(consortium, ledger.head, MEMBER, "submit"))
+    commit_and_replay(create_edit(consortium, ledger.head, MEMBER, edit))
+    commit_and_replay(update)
 
 
 def test_replaced_aggregator_key_creates_evidence_only_for_its_rounds(consortium, ledger):
