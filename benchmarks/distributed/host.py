@@ -16,6 +16,7 @@ from functools import partial
 from itertools import chain
 from pathlib import Path
 
+from benchmarks.distributed.activity import sample_activity
 from fedvault.home.directory import Home
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench import usage
@@ -143,7 +144,10 @@ class Host:
             if number == round_number
         ]
         initial_ticks = read_host_cpu_ticks()
-        with usage.measure_cpu_seconds(processes) as cpu_seconds:
+        with (
+            usage.measure_cpu_seconds(processes) as cpu_seconds,
+            sample_activity([pid for _, pid in processes]) as activity,
+        ):
             for timer in faults:
                 timer.daemon = True
                 timer.start()
@@ -165,6 +169,10 @@ class Host:
                 usage.read_peak_memory(pid) for item, pid in processes if item == role
             )
         report = {"roles": roles, "cpu_use": busy_ticks / max(1, total_ticks), **self._read_log_events(start)}
+        report |= {
+            "activity": activity,
+            "member_indexes": [item.member_index for item in chain(*self._groups)],
+        }
         if faults:
             for timer in faults:
                 timer.cancel()

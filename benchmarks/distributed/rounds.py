@@ -13,6 +13,7 @@ import re
 import shutil
 import time
 from contextlib import ExitStack
+from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -94,6 +95,8 @@ class RoundRecorder:
             raise IntegrityError(f"a member holds other bytes than the model of round {round_number}")
         for host, offset in zip(hosts, self._barrier.clock_offsets, strict=True):
             host["jobs"] = {name: at - offset for name, at in host["jobs"].items()}
+            for interval in host["activity"]:
+                interval["at"] -= offset
         summary, commits = figures.summarize_times(round_number, times, {}), self._ledger.commits
         return {
             "round": round_number,
@@ -105,6 +108,7 @@ class RoundRecorder:
             "saved_seconds": summary.saved_seconds,
             "timeline": report.compute_timeline(times, commits, hosts),
             **figures.describe_round(list(self.config.trainers), times, self.model, audit_seconds, commits),
+            "member_times": list(map(asdict, times)),
             "hosts": hosts,
         }
 

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from benchmarks.distributed import link
+from benchmarks.distributed import activity, link
 from benchmarks.distributed.consortium import found_consortium
 from fedvault.home.directory import Home
 from fedvault.local_cluster.directory import ClusterDirectory
@@ -60,6 +60,9 @@ def test_separate_hosts_run_checked_rounds_with_realistic_traffic(run_rounds, tm
     assert results[1]["timeline"].keys() >= {"close", "read", "attested", "certified", "model"}
     assert results[1]["hosts"][-1]["roles"]["member"]["sent_bytes"] > 2 * 2**16
     assert sum(host["requests"].get("storage StoreShard", 0) for host in results[1]["hosts"]) >= 6
+    phases = {line.split(":")[0].strip() for line in activity.format_round(results[1])}
+    assert phases >= {"saved", "read", "model", "aggregators' hosts", "other members' hosts"}
+    assert sum(interval["cores"] for interval in results[1]["hosts"][1]["activity"]) > 0
     assert (tmp_path / "output/member-01-storage-0.log").read_text().count("ready at height") == 2
     assert not list(tmp_path.glob("host-*/*"))
 
