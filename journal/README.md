@@ -689,3 +689,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1544](1544-a-compiled-model-with-add-callback.md) | A compiled model with add_callback | Holds |
 | [1545](1545-masks-and-counters-of-a-constructor.md) | Masks and counters of a constructor | Holds |
 | [1565](1565-partial-row-refused-a-committed-block.md) | One member's valid block stopped every storage node | Holds |
+| [1600](1600-where-a-round-spends-its-time.md) | Where a round spends its time | Holds |
