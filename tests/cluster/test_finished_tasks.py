@@ -270,3 +270,16 @@ def test_reinstated_auditor_reads_no_withheld_model_from_a_relay_or_an_aggregato
 
     execute_and_wait("--task", "private", "--approve-auditor", AUDITOR)
     read_slice(relay)
+
+
+def test_participants_are_shown_that_a_proposal_replaced_the_keys_of_a_new_reader(cluster):
+    create_task(cluster, "private", *PARTICIPANT_OPTIONS)
+    public_key = cluster.run_cli("keys", "create", "client", home=OUTSIDER)["public_key"]
+    index = execute_proposal(cluster, "--replace-key", OUTSIDER, "client", public_key)["executed_index"]
+    risk = f"whoever got the keys of {OUTSIDER} by the proposal executed at ledger index {index} "
+    options = "--task", "private", "--participant", OUTSIDER
+    assert risk in propose_changes(cluster, *options, expected_status=2)["message"]
+    status = propose_changes(cluster, *options, "--accept-risks")
+    assert f"RISK: {risk}" in run_cli("governance", "list", "--home", cluster.get_home(SENDER)).stdout
+    approve_proposal(cluster, status)
+    assert OUTSIDER in read_head(cluster).config.for_task("private").trainers

@@ -8,7 +8,7 @@ from fedvault import RefusedError, UnavailableError
 from fedvault.remote.shard_writer import Upload
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT
+from tests.cluster.harness import TIMEOUT, run_cli
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.interrupted_submissions import CrashError
 
@@ -49,3 +49,17 @@ def test_crashed_uploads_from_fresh_homes_do_not_lock_the_member_out(cluster):
     except (RefusedError, UnavailableError) as error:
         assert error.code == "no_capacity"
         raise KnownIssueError("the member misses the round") from error
+
+
+@known_issue
+def test_removed_home_that_knows_at_most_f_validators_reports_its_removal(create_cluster):
+    cluster = create_cluster(5, storage_nodes=1, storage={"data_shards": 1, "parity_shards": 1})
+    execute_proposal(cluster, "--remove", "member-04", "--accept-risks")
+    cluster.stop("member-04-validator")
+    for name in cluster.members[:3]:
+        cluster.run_cli("keys", "rotate", "validator", home=name)
+    options = "--home", cluster.get_home("member-04"), "--json", "--timeout", 10
+    error = run_cli("governance", "list", *options, expected_status=None).json
+    if "its owner is removed" not in error["message"]:
+        assert error["error"] in ("timeout", "no_quorum")
+        raise KnownIssueError(error["message"])

@@ -13,7 +13,6 @@ from fedvault.formats.governance import (
     AddMember,
     ApproveAuditors,
     EditOrganization,
-    SetAggregators,
     SetKey,
     SetParameters,
     SetRoles,
@@ -153,16 +152,3 @@ def test_validators_alone_cannot_add_a_reader_of_removed_trainers_updates(prepar
     scenario.commit_changes(*changes)
     if not scenario.state.proposals and add_reader(scenario, approver_indexes):
         raise KnownIssueError("the auditor reads the earlier updates of trainers that did not approve it")
-
-
-@known_issue
-def test_new_aggregator_has_no_admin_key_that_the_validators_alone_set():
-    scenario, name = Scenario(), "member-06"
-    add_trainers(scenario, 6)
-    admin_key = scenario.config.members_by_name[name].admin_key
-    scenario.commit_changes(build_admin_key_change(name))
-    change = SetAggregators(added=(name,), removed=scenario.config.aggregators[:1])
-    scenario.commit(proposal := scenario.create_proposal(change))
-    scenario.approve(proposal, *range(7, 13), *range(1, 5))
-    if name in scenario.config.aggregators and scenario.config.members_by_name[name].admin_key != admin_key:
-        raise KnownIssueError("the trainers approved the aggregator by name, and were not shown its new key")

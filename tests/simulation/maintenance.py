@@ -1,8 +1,12 @@
 """Honest members' key rotations, proposals and repairs. Each must finish, whatever the others send."""
 
+from contextlib import suppress
+
 from msgspec.structs import replace
 
+from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.config import TaskParticipant
 from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import (
     MAX_CHANGE_COUNT,
@@ -10,9 +14,11 @@ from fedvault.formats.governance import (
     AddMember,
     EditOrganization,
     RotateGroupKey,
+    SetParticipants,
     SetState,
     SetWeight,
 )
+from fedvault.ledger.key_replacements import list_key_replacements
 from fedvault.ledger.placement import rank_nodes
 from fedvault.ledger.repair import select_new_holder
 from tests.simulation.workload import RETRY_INTERVAL_MS
@@ -49,6 +55,7 @@ class Maintainer:
             "trainer_key": self._replace_trainer_key,
             "participant_key": self._replace_participant_key,
             "auditor_key": self._replace_suspended_auditor_key,
+            "replaced_reader": self._add_participant_with_replaced_key,
         }[maintenance.action](name)
         self.task_count += 1
         self._poll_task(task, name, {})
@@ -102,11 +109,11 @@ class Maintainer:
                 if approver not in entry.approvers
             ]
 
-    def _commit_with_participants(self, change, description):
+    def _commit_with_participants(self, change, description, *risks):
         """Of 7 validators, 5 meet the threshold. A sixth completes two thirds of the participants."""
         consortium, checker = self.consortium, self.checker
         proposer, *approvers, last_approver = list(checker.head.config.voters)[:6]
-        record = governance.create_proposal(consortium, checker.head, change, proposer=proposer)
+        record = governance.create_proposal(consortium, checker.head, change, *risks, proposer=proposer)
         while record not in checker.records:
             yield [record]
         digest = record.proposal.compute_digest()
@@ -155,6 +162,26 @@ class Maintainer:
         change = EditOrganization(auditor.name, (governance.build_key_edit(auditor.name, "admin", key),))
         yield from self._commit_with_participants(change, "an auditor's key replacement")
         assert self.checker.head.config.auditors[-1].admin_key == key.public_key
+
+    def _add_participant_with_replaced_key(self, name):
+        """Only one of the task's 3 participants is among the first 5 validators."""
+        voters = list(self.checker.head.config.voters)
+        member = voters[3]
+        creation = governance.build_task_creation(self.checker.head, "private", voters[4:])
+        yield from self._commit_changes(name, creation)
+        edit = governance.build_key_edit(member, "client", get_key(member, "other"))
+        yield from self._commit_changes(name, EditOrganization(member, (edit,)))
+        while not (ledger := self._find_current_ledger()):
+            yield []
+        change = SetParticipants("private", added=(TaskParticipant(member, 1),))
+        with suppress(InvalidInputError):
+            ledger.check_record(
+                governance.create_proposal(self.consortium, ledger.head, change, proposer=name)
+            )
+            raise AssertionError("unstated key replacement: the participants would approve only a name")
+        (risk,) = list_key_replacements(ledger.tables, [member])
+        yield from self._commit_with_participants(change, "a new participant", risk)
+        assert member in self.checker.head.config.for_task("private").trainers
 
     def _set_node_state(self, node_id, state):
         while self.checker.head.config.nodes[node_id].state != state:

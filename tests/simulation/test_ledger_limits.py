@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace as replace_fields
 
 from fedvault.formats.statements import ComparedRequest
-from fedvault.ledger import approvals, copies, repair
+from fedvault.ledger import approvals, copies, proposal_conflicts, repair
 from fedvault.ledger.budgets import Budget
 from tests.simulation.ledger_limits import MOVE_LIMIT, PERIODS_PER_MOVE, RESERVED_STARTS, SHARED_STARTS
 from tests.simulation.scenario import Maintenance, Scenario, ValidatorChange, generate_scenario
@@ -94,7 +94,7 @@ def test_disabled_rule_is_caught(name):
     run_action(action, scenario, 0)
 
 
-APPROVAL_ACTIONS = ("new_participant", "trainer_key", "participant_key", "auditor_key")
+APPROVAL_ACTIONS = ("new_participant", "trainer_key", "participant_key", "auditor_key", "replaced_reader")
 
 
 @pytest.mark.parametrize("action", APPROVAL_ACTIONS)
@@ -113,3 +113,11 @@ def test_disabled_approval_of_the_participants_is_caught(action):
     ):
         run_action(action, scenario, 0)
     run_action(action, scenario, 0)
+
+
+def test_disabled_statement_of_a_key_replacement_is_caught():
+    with (
+        mock.patch.object(proposal_conflicts, "list_named_readers", lambda *arguments: []),
+        pytest.raises(AssertionError, match="unstated key replacement"),
+    ):
+        run_action("replaced_reader", Scenario(7, 1000, progress_timeout_ms=30_000), 0)

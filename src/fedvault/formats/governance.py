@@ -383,8 +383,17 @@ class TaskFinish(Document, frozen=True, tag="accept_task_finish"):
     task: TaskName
 
 
+class KeyReplacement(Document, frozen=True, tag="accept_key_replacement"):
+    """An organization that becomes a reader, and whose keys a proposal last replaced at `ledger_index`."""
+
+    organization: Name
+    ledger_index: Unsigned
+
+
 # As a change, a risk has no effect: it is the worst result that the approvers accept.
-Risk: TypeAlias = Redundancy | Exposure | Restoration | KeyLoss | AggregatorTolerance | TaskFinish
+Risk: TypeAlias = (
+    Redundancy | Exposure | Restoration | KeyLoss | AggregatorTolerance | TaskFinish | KeyReplacement
+)
 ConfigChange: TypeAlias = (
     AddMember
     | AddAuditor

@@ -6,6 +6,7 @@ from msgspec import Meta
 
 from fedvault.formats.config import GroupKey, KeyId, WrappedSecret
 from fedvault.formats.encoding import Name, PublicKey, Signature, Struct, Unsigned
+from fedvault.formats.governance import KeyReplacement
 from fedvault.formats.round_ids import TaskName
 from fedvault.formats.statements import MemberSignatures
 
@@ -64,10 +65,14 @@ class KeyConfirmationRecord(Struct, frozen=True, tag="key_confirmation"):
 
 
 class AuditorAccess(Struct, frozen=True):
-    """The active auditors that may have one task's keys, and those with a current KeyConfirmation."""
+    """The active auditors that may have one task's keys, and those with a current KeyConfirmation.
+
+    The answer to a query also has the KeyReplacement of each auditor or member that has one.
+    """
 
     approved: tuple[Name, ...]
     confirmed: tuple[Name, ...]
+    key_replacements: tuple[KeyReplacement, ...] = ()
 
 
 class AuditorAccessQuery(Struct, frozen=True, tag="auditor_access"):

@@ -24,7 +24,7 @@ from fedvault.governance.key_history import list_withheld_tasks
 from fedvault.governance.own_keys import load_admin_key
 from fedvault.governance.task_drafts import NewTask
 from fedvault.governance.validator_quorum import check_validator_quorum
-from fedvault.ledger.approvals import Approvals, Tally, count_approvals
+from fedvault.ledger.approvals import Approvals, Tally, count_approvals, list_named_readers
 from fedvault.ledger.auditor_access import list_key_losses
 from fedvault.ledger.config_rules import has_committee
 from fedvault.ledger.descriptions import describe_change
@@ -32,7 +32,7 @@ from fedvault.ledger.fitted_thresholds import fit_thresholds, map_thresholds
 from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_open_proposals
 from fedvault.ledger.governance_changes import apply_changes
 from fedvault.ledger.refusals import ExitRefusalError
-from fedvault.ledger.risks import list_restorations, list_task_finishes
+from fedvault.ledger.risks import list_added_risks, list_restorations, list_task_finishes
 from fedvault.remote.keyring import fetch_auditor_access
 from fedvault.remote.ledger_client import Head, LedgerClient
 
@@ -193,11 +193,15 @@ async def submit_proposal(
     draft = formats.Proposal(name, nonce, head.state.period + round_count, reason, ())
     draft = _set_changes(draft, add_threshold_changes(head.config, changes))
     result = apply_changes(head.config, head.round_config, draft.changes)
-    confirmed = (await fetch_auditor_access(ledger, head)).confirmed
+    access = await fetch_auditor_access(ledger, head)
+    # An exposure among the added risks makes a task's participants approve.
+    added_risks = list_added_risks(head.config, head.round_config, result)
+    readers = list_named_readers(head.config, [*draft.changes, *added_risks])
     history_risks: list[formats.Risk] = [
         *list_restorations(head.state, changes),
         *list_task_finishes(head.state, result, changes),
-        *list_key_losses(head.config, result, confirmed),
+        *list_key_losses(head.config, result, access.confirmed),
+        *(item for item in access.key_replacements if item.organization in readers),
     ]
     proposal = _set_changes(
         draft, add_accepted_risks(head.config, head.round_config, draft.changes, accepts_risks, history_risks)

@@ -10,7 +10,7 @@ from fedvault.formats.config import Config
 from fedvault.formats.governance import ApproveAuditors, Change, CreateTask, Exposure
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.ledger.former_readers import list_reading_members
-from fedvault.ledger.governance_changes import apply_changes, get_public_keys
+from fedvault.ledger.governance_changes import apply_changes, list_added_keys
 from fedvault.ledger.readers import list_proposer_keys, list_readers
 
 _TRAINER_KEY_NAMES = ("admin", "submit", "client", "decryption")
@@ -150,14 +150,11 @@ def _has_new_trainer_key(config: Config, result: Config) -> bool:
     """Return whether `result` has a new key with which its holder acts or reads as a trainer of the task.
 
     Servers grant some rights to any key of an organization. For a trainer with the validator role, only a
-    private task counts, and no server's key. Disabling a submit key adds none.
+    private task counts, and no server's key.
     """
     for name in _list_participants(config):
         before, after = config.members_by_name[name], result.members_by_name[name]
-        previous_keys = get_public_keys(before)
-        added = {
-            item for item, key in get_public_keys(after).items() if key and key != previous_keys.get(item)
-        }
+        added = list_added_keys(before, after)
         if "validator" in before.roles:
             added.intersection_update(_TRAINER_KEY_NAMES if _is_private(config) else ())
         if added and after.state != "removed":
@@ -222,3 +219,31 @@ def count_approvals(config: Config, changes: Sequence[Change], approvers: Sequen
         threshold = 1 if len(names) == 2 and task not in trainers else -(-2 * len(names) // 3)
         participants[task] = _create_tally(approvers, names, threshold)
     return Approvals(_create_tally(approvers, config.voters, config.governance_threshold), participants)
+
+
+def _list_task_readers(config: Config) -> tuple[set[str], set[str]]:
+    """Return the organizations that read the task's updates, and its trainers, which read its models."""
+    auditors = {item.name for item in config.auditors if item.state == "active"}
+    return list_reading_members(config) | auditors, set(config.trainers)
+
+
+def list_named_readers(config: Config, changes: Sequence[Change]) -> list[str]:
+    """Return the organizations that `changes` make readers of a task whose participants must approve.
+
+    A proposal has the keys of an organization that it adds, and only the name of any other.
+    """
+    tasks, names = count_approvals(config, changes, []).participants, set[str]()
+    try:
+        result = apply_changes(config, config, changes) if tasks else config
+    except FedvaultError:
+        return []
+    for change in changes:
+        if isinstance(change, ApproveAuditors) and change.task in tasks:
+            names.update(change.auditors)
+    for before, after in ((config, result), (_reinstate_trainers(config), _reinstate_trainers(result))):
+        for name in tasks.keys() & result.task_names:
+            previous = _list_task_readers(
+                before.for_task(name if name in config.task_names else DEFAULT_TASK)
+            )
+            names.update(*map(set.difference, _list_task_readers(after.for_task(name)), previous))
+    return sorted(names.intersection(item.name for item in config.organizations))

@@ -29,6 +29,7 @@ from fedvault.ledger.governance_changes import (
     get_organization,
     get_public_keys,
 )
+from fedvault.ledger.key_replacements import record_key_replacements
 from fedvault.ledger.proposal_conflicts import check_no_conflict
 from fedvault.ledger.readers import list_left_groups, request_due_rotations
 from fedvault.ledger.risks import (
@@ -238,6 +239,7 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal, propos
         check_risks_accepted(list_stated_code_risks(previous, config, proposal.changes), proposal.changes)
     if config.version > 2 and transition.has_history:
         _update_auditor_access(transition, previous, proposal)
+        record_key_replacements(transition, previous)
         record_execution(transition.tables, transition.ledger_index, previous, config)
     for name in sorted(set(config.task_names).difference(previous.task_names)):
         start_task(transition, name)

@@ -76,6 +76,14 @@ def get_public_keys(organization: Organization) -> dict[str, bytes | None]:
     return keys
 
 
+def list_added_keys(previous: Organization, organization: Organization) -> set[str]:
+    """Return the names of the keys that are new in `organization`. Disabling a submit key adds none."""
+    previous_keys = get_public_keys(previous)
+    return {
+        name for name, key in get_public_keys(organization).items() if key and key != previous_keys.get(name)
+    }
+
+
 def _edit_endpoint(member: Organization, process: str, **fields: object) -> Member:
     endpoints = get_endpoints(member)
     if not isinstance(member, Member) or process not in endpoints:

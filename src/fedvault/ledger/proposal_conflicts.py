@@ -12,6 +12,7 @@ from fedvault.formats import governance as formats
 from fedvault.formats.config import Config
 from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id, describe_task
 from fedvault.formats.state import RoundState, State
+from fedvault.ledger.approvals import list_named_readers
 from fedvault.ledger.auditor_access import get_admission_index
 from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.executions import (
@@ -25,6 +26,7 @@ from fedvault.ledger.executions import (
 from fedvault.ledger.fitted_thresholds import fit_thresholds, map_thresholds
 from fedvault.ledger.former_readers import list_reading_members
 from fedvault.ledger.governance_changes import AGGREGATOR_DECRYPTION_KEY_NAME, apply_changes
+from fedvault.ledger.key_replacements import list_key_replacements
 from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.risks import check_risks_accepted, list_task_finishes
 from fedvault.ledger.task_changes import list_trainer_weights, map_default_weights
@@ -202,3 +204,6 @@ def check_no_conflict(transition: Transition, proposal: formats.Proposal, propos
         # The last round can open while the proposal is open, so each approval repeats this check.
         result = apply_changes(transition.config, transition.round_config, proposal.changes)
         check_risks_accepted(list_task_finishes(transition.state, result, proposal.changes), proposal.changes)
+    # Another proposal can replace a reader's keys while this one is open.
+    readers = list_named_readers(transition.config, proposal.changes)
+    check_risks_accepted(list_key_replacements(transition.tables, readers), proposal.changes)

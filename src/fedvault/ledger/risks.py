@@ -13,6 +13,7 @@ from fedvault.formats.governance import (
     Change,
     Exposure,
     KeyLoss,
+    KeyReplacement,
     Redundancy,
     Restoration,
     Risk,
@@ -81,7 +82,7 @@ def list_aggregator_tolerances(config: Config) -> list[AggregatorTolerance]:
 
 def is_risk_within(risk: Risk, bound: Change) -> bool:
     """Return whether `bound` is a risk of the same kind and subject that is at least as large."""
-    if isinstance(risk, Restoration | KeyLoss | TaskFinish):
+    if isinstance(risk, Restoration | KeyLoss | KeyReplacement | TaskFinish):
         return risk == bound
     if isinstance(risk, AggregatorTolerance):
         return (
@@ -216,6 +217,12 @@ def describe_risk(risk: Risk) -> str:
         return (
             f"the decryption key of {risk.auditor} is replaced while no other auditor has confirmed that it "
             "reads every round, so earlier rounds depend on the old key or on former aggregators"
+        )
+    if isinstance(risk, KeyReplacement):
+        return (
+            f"whoever got the keys of {risk.organization} by the proposal executed at ledger index "
+            f"{risk.ledger_index} reads updates or models, so {risk.organization} must first confirm over "
+            "another channel that it has every key in `fedvault keys list`"
         )
     if isinstance(risk, AggregatorTolerance):
         return (

@@ -174,6 +174,11 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
             "RISK: the decryption key of audit-co is replaced while no other auditor has confirmed that it "
             "reads every round, so earlier rounds depend on the old key or on former aggregators"
         ],
+        formats.KeyReplacement("north", 90): [
+            "RISK: whoever got the keys of north by the proposal executed at ledger index 90 reads updates "
+            "or models, so north must first confirm over another channel that it has every key in "
+            "`fedvault keys list`"
+        ],
         formats.Restoration("b", 4, 90): [
             "RISK: model 4 in the task 'b' is in force again, although the rollback at ledger index 90 "
             "abandoned it"

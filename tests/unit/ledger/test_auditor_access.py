@@ -11,6 +11,7 @@ from fedvault.formats.round_ids import TaskRound
 from fedvault.formats.v2 import Version3UpgradeRecord
 from fedvault.ledger.governance_changes import get_organization
 from fedvault.ledger.group_keys import MAX_ROW_SECRETS
+from fedvault.ledger.key_replacements import list_key_replacements
 from fedvault.remote.keyring import fetch_group_key
 from tests.support.consortium import create_digest, create_encryption_key, create_member, get_key
 from tests.support.governance import build_task_creation, create_auditor
@@ -73,9 +74,9 @@ def test_each_reader_of_a_finished_task_gets_its_keys_for_a_new_decryption_key(s
 def test_admitted_auditor_needs_two_thirds_of_the_remaining_participants(scenario, name, changes):
     for change in changes:
         scenario.commit_changes(change)
-    scenario.commit(
-        proposal := scenario.create_proposal(formats.ApproveAuditors(TASK, (name,), tuple(PARTICIPANTS)))
-    )
+    approval = formats.ApproveAuditors(TASK, (name,), tuple(PARTICIPANTS))
+    risks = list_key_replacements(scenario.ledger.tables, [name])
+    scenario.commit(proposal := scenario.create_proposal(approval, *risks))
     scenario.approve(proposal, 1, 2, 3, 4)
     assert scenario.state.proposals and not is_entitled(scenario, name)
     scenario.commit_changes(formats.SetState(PARTICIPANTS[-1], "suspended"))
@@ -209,3 +210,25 @@ def test_later_voters_do_not_change_the_approval_of_an_auditor_of_version_2(monk
     for state in ("suspended", "active"):
         scenario.commit_changes(formats.SetState(NEW, state))
     assert not is_entitled(scenario, NEW)
+
+
+@pytest.mark.parametrize("is_drafted_first", [False, True])
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_approval_of_an_auditor_states_a_key_that_the_validators_alone_set(
+    scenario, is_suspended, is_drafted_first
+):
+    changes = [formats.ApproveAuditors(TASK, (OLD,), tuple(PARTICIPANTS))]
+    if is_suspended:
+        scenario.commit_changes(formats.SetState(OLD, "suspended"))
+        changes.insert(0, formats.SetState(OLD, "active"))
+    if is_drafted_first:
+        scenario.commit(proposal := scenario.create_proposal(*changes))
+    scenario.commit_changes(formats.EditOrganization(OLD, (NEW_ADMIN_KEY,)))
+    risk = formats.KeyReplacement(OLD, scenario.state.record_count - 1)
+    if is_drafted_first:
+        approval = scenario.create_approval(proposal, "member-01")
+        scenario.assert_refused(approval, (InvalidInputError, RefusedError), "whoever got the keys|outdated")
+    scenario.assert_refused(scenario.create_proposal(*changes), InvalidInputError, f"the keys of {OLD} ")
+    scenario.commit(proposal := scenario.create_proposal(*changes, risk))
+    scenario.approve(proposal, *range(1, 6))
+    assert is_entitled(scenario, OLD)

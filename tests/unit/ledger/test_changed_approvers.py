@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import RefusedError
+from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import TaskParticipant
 from fedvault.ledger.approvals import count_approvals
@@ -160,3 +160,69 @@ def test_other_participant_of_two_approves_a_new_admin_key_once_its_owner_reads_
     assert not count_approvals(config, changes, []).participants
     config = apply_changes(config, config, changes)
     assert count_approvals(config, [replace_admin_key(name)], []).participants["pair"].threshold == 1
+
+
+def replace_key_as_validators(scenario, name, key_name="admin"):
+    """Return the risk that a later proposal must state."""
+    config = scenario.config
+    scenario.commit_changes(replace_key(name, key_name))
+    assert scenario.config != config
+    return formats.KeyReplacement(name, scenario.state.record_count - 1)
+
+
+def assert_risk_required(scenario, risk, *changes):
+    match = f"does not accept that whoever got the keys of {risk.organization} .* index {risk.ledger_index} "
+    for stated in ([], [replace(risk, ledger_index=risk.ledger_index - 1)]):
+        scenario.assert_refused(scenario.create_proposal(*changes, *stated), InvalidInputError, match)
+
+
+@pytest.mark.parametrize("key_name", ["admin", "aggregator", "aggregator-decryption"])
+def test_new_aggregator_has_no_key_that_the_validators_alone_set(scenario, key_name):
+    name = "member-06"
+    risk = replace_key_as_validators(scenario, name, key_name)
+    change = formats.SetAggregators(added=(name,), removed=scenario.config.aggregators[:1])
+    assert_risk_required(scenario, risk, change)
+    scenario.commit(proposal := scenario.create_proposal(change, risk))
+    scenario.approve(proposal, *range(1, 5), *range(7, 10))
+    assert name not in scenario.config.aggregators
+    scenario.approve(proposal, 10)
+    assert name in scenario.config.aggregators
+
+
+def test_own_rotation_hides_no_key_replacement(scenario):
+    name = "member-06"
+    risk = replace_key_as_validators(scenario, name, "decryption")
+    scenario.commit(scenario.create_key_rotation(name, "decryption"))
+    assert_risk_required(scenario, risk, formats.SetParameters(update_readers="members"))
+
+
+@pytest.mark.parametrize("is_drafted_first", [False, True])
+def test_new_participant_has_no_key_that_the_validators_alone_set(is_drafted_first):
+    scenario, names = Scenario(), [f"member-{index:02}" for index in range(3)]
+    scenario.commit_changes(build_task_creation(scenario.ledger.head, "private", names))
+    change = formats.SetParticipants("private", added=(TaskParticipant("member-06", 1),))
+    if is_drafted_first:
+        scenario.commit(proposal := scenario.create_proposal(change))
+    risk = replace_key_as_validators(scenario, "member-06")
+    if is_drafted_first:
+        scenario.assert_refused(scenario.create_approval(proposal, "member-01"), InvalidInputError, "whoever")
+    assert_risk_required(scenario, risk, change)
+    scenario.commit_changes(change, risk)
+    assert "member-06" in scenario.config.for_task("private").trainers
+
+
+def test_key_replacement_is_no_risk_if_only_the_validators_approve():
+    scenario, name = Scenario(), "member-06"
+    replace_key_as_validators(scenario, name)
+    scenario.commit_changes(formats.SetAggregators(added=(name,), removed=scenario.config.aggregators[:1]))
+    assert name in scenario.config.aggregators
+
+
+def test_own_rotation_and_disabled_submit_key_are_no_key_replacement(scenario):
+    name = "member-06"
+    change = formats.SetAggregators(added=(name,), removed=scenario.config.aggregators[:1])
+    scenario.commit(proposal := scenario.create_proposal(change))
+    scenario.commit(scenario.create_key_rotation(name, "decryption"))
+    scenario.commit_changes(formats.EditOrganization(name, (formats.SetKey("submit", None),)))
+    scenario.approve(proposal, *range(1, 5), *range(7, 11))
+    assert name in scenario.config.aggregators

@@ -30,6 +30,7 @@ from fedvault.ledger.chain import Ledger
 from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.erasures import list_further_erasures
 from fedvault.ledger.group_keys import build_group_key_row
+from fedvault.ledger.key_replacements import list_key_replacements
 from fedvault.ledger.proposal_conflicts import check_no_conflict
 from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_end_key, build_key
@@ -211,7 +212,9 @@ class LedgerQueries:
             case AuditsQuery():
                 return read_audits(self.ledger, query, record_count)
             case AuditorAccessQuery(task):
-                return list_auditor_access(self.ledger.begin_transition(self.ledger.head), task)
+                access = list_auditor_access(self.ledger.begin_transition(self.ledger.head), task)
+                names = (item.name for item in self.ledger.head.config.organizations)
+                return replace(access, key_replacements=tuple(list_key_replacements(tables, names)))
             case ErasureQuery(round_id, members):
                 return list_further_erasures(
                     self.ledger.begin_transition(self.ledger.head), round_id, members
