@@ -690,3 +690,6 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1545](1545-masks-and-counters-of-a-constructor.md) | Masks and counters of a constructor | Holds |
 | [1565](1565-partial-row-refused-a-committed-block.md) | One member's valid block stopped every storage node | Holds |
 | [1600](1600-where-a-round-spends-its-time.md) | Where a round spends its time | Holds |
+| [1521](1521-new-readers-with-replaced-keys.md) | Participants approved a reader by name after the validators had replaced its keys | Holds |
+| [1522](1522-removed-home-without-known-validators.md) | A removed home that knows at most f validators times out | Holds |
+| [1523](1523-suspension-in-a-task-of-three-again.md) | A second design for a suspension in a task of three | Holds |
