@@ -7,4 +7,5 @@ during the pause.
 
 **Why it was not implemented.** The exposure is also what keeps the validators from shrinking the set of approvers. With two active participants that have the validator role, one suffices for the other's
 new admin key ([1471](1471-lost-admin-key-in-a-task-of-two.md)). So the validators and one participant of three could suspend the second, replace the key of the third, and then approve any reader. Preventing that
-needs suspended validators to count in every tally. They cannot approve, so that would give a suspended member a veto over its task's readers.
+needs suspended validators to count in every tally, and a config whose `min_updates` exceeds its active trainers. Both change rules on which every task depends, and neither covers a removal.
+The design was only compared with the rules; no code was written.
