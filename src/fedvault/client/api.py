@@ -33,7 +33,7 @@ from fedvault.client import (
     training_rounds,
 )
 from fedvault.client.kept_updates import UpdateKeeper
-from fedvault.client.parents import check_rounded_parent
+from fedvault.client.parents import check_rounded_parent, list_16_bit_dtypes
 from fedvault.client.session import Session
 from fedvault.client.stage_log import run_with_stage_log
 from fedvault.client.unchecked_submission import submit_unchecked_update
@@ -276,9 +276,11 @@ class Client:
 
                 check_source_model(PayloadLayout(spec).get_tensors(payload), spec)
             lacks_parent_values = False
-            if parent is not None and spec.dtype != "float32" and not skip_checks:
+            if parent is not None and not skip_checks and list_16_bit_dtypes(spec, payload):
                 if not isinstance(parent, results.Model):
-                    # A float32 parent is longer than `buffer`, so `payload` has not overwritten it.
+                    # `payload` has overwritten the parent, unless that is longer than `buffer`.
+                    if spec.dtype == "float32":
+                        model = build_payload(parent, spec)
                     check_rounded_parent(spec, payload, PayloadLayout(spec, "float32").get_tensors(model))
                 elif compute_fingerprint(parent.payload, parent.blob_size) == parents[0]:
                     # The caller can have replaced the items of `parent.tensors`.

@@ -84,16 +84,36 @@ def check_reserved_parent(head: Head, reservation: Reservation) -> None:
         )
 
 
-def check_rounded_parent(spec: AdapterSpec, payload: memoryview, parent: Mapping[str, "Array"]) -> None:
-    """Raise InvalidInputError if `payload` has the values of `parent`, rounded to the spec's 16 bits."""
+def list_16_bit_dtypes(spec: AdapterSpec, payload: memoryview) -> list[str]:
+    """Return the spec's dtype if it has 16 bits, and else those that represent all values of `payload`."""
+    import numpy as np
+
     from fedvault.adapters.payload import PayloadLayout
 
+    if spec.dtype != "float32":
+        return [spec.dtype]
+    arrays = PayloadLayout(spec).get_tensors(payload).values()
+    with np.errstate(over="ignore"):
+        is_exact = {
+            "float16": all((values.astype("<f2") == values).all() for values in arrays),
+            # The mask avoids the slow import of that dtype.
+            "bfloat16": not any((values.view("<u4") & 0xFFFF).any() for values in arrays),
+        }
+    return [dtype for dtype in is_exact if is_exact[dtype]]
+
+
+def check_rounded_parent(spec: AdapterSpec, payload: memoryview, parent: Mapping[str, "Array"]) -> None:
+    """Raise InvalidInputError if `payload` has the values of `parent`, rounded to 16 bits."""
+    from fedvault.adapters.payload import PayloadLayout, get_dtype
+
     tensors = PayloadLayout(spec).get_tensors(payload)
-    if all(
-        name in parent and values.tobytes() == parent[name].astype(values.dtype).tobytes()
-        for name, values in tensors.items()
-    ):
-        raise InvalidInputError(f"the adapter equals its parent in {spec.dtype}, {_UNTRAINED_ADVICE}")
+    for dtype in list_16_bit_dtypes(spec, payload):
+        if all(
+            name in parent
+            and values.tobytes() == parent[name].astype(get_dtype(dtype)).astype(values.dtype).tobytes()
+            for name, values in tensors.items()
+        ):
+            raise InvalidInputError(f"the adapter equals its parent in {dtype}, {_UNTRAINED_ADVICE}")
 
 
 async def check_trained(session: Session, head: Head, update: NewUpdate) -> None:
@@ -109,7 +129,8 @@ async def check_trained(session: Session, head: Head, update: NewUpdate) -> None
         raise InvalidInputError(
             f"the adapter equals its parent, model {parent.round_number}, {_UNTRAINED_ADVICE}"
         )
-    if spec.dtype != "float32" and (update.origin.lacks_parent_values or not update.origin.parents):
+    needs_parent = update.origin.lacks_parent_values or not update.origin.parents
+    if needs_parent and list_16_bit_dtypes(spec, update.payload):
         model = await read_model(session, parent.round_number)
         check_rounded_parent(spec, update.payload, PayloadLayout(spec, "float32").get_tensors(model.payload))
 

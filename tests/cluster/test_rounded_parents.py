@@ -1,0 +1,25 @@
+"""An adapter that was only loaded and saved in 16 bits is untrained."""
+
+import pytest
+
+from fedvault import InvalidInputError
+from fedvault.adapters.payload import get_dtype
+from fedvault.adapters.reader import build_payload
+from tests.cluster.harness import TIMEOUT
+
+MEMBER = "member-00"
+
+
+def test_parent_that_was_rounded_to_16_bits_is_refused_in_a_float32_task(cluster):
+    parent, client = cluster.run_round(), cluster.get_client(MEMBER)
+
+    def round_values(tensors, dtype):
+        return {name: values.astype(get_dtype(dtype)).astype("float32") for name, values in tensors.items()}
+
+    for dtype in ("float16", "bfloat16"):
+        for origin in ({"round_number": 2}, {"parent": parent}, {"parent": parent.tensors}):
+            with pytest.raises(InvalidInputError, match=f"equals its parent in {dtype}"):
+                client.submit_update(round_values(parent.tensors, dtype), **origin, timeout=TIMEOUT)
+    trained = round_values(cluster.create_update(MEMBER, 2, parent), "bfloat16")
+    client.submit_update(trained, parent=parent.tensors, timeout=TIMEOUT)
+    assert client.get_update(2, MEMBER, timeout=TIMEOUT).payload == build_payload(trained, parent.spec)
