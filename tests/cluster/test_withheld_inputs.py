@@ -9,11 +9,12 @@ from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.services.aggregator.input_reader import InputReader
 from fedvault.services.storage.reads import Reads
-from tests.cluster.harness import wait_until, write_sliced_layout
+from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
 from tests.support.faulty_aggregators import report_unreadable_inputs, stall_call
 from tests.support.faulty_members import CraftedUpdate
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
 from tests.support.faulty_servers import count_faults, record_fault, run_faulty, wrap_method
+from tests.support.storage import locate_shards
 
 AGGREGATORS = [f"member-{index:02}" for index in range(5)]
 SENDER = "member-05"
@@ -99,3 +100,14 @@ def test_two_liars_exclude_no_input_after_a_restart_of_the_store(shared_cluster)
                 lambda: all(count_faults(cluster, name) > count for name, count in fault_counts.items())
             )
         current.check_model()
+
+
+def test_round_ends_while_every_holder_of_the_parent_is_down(create_cluster):
+    """The aggregators have computed the parent, so they have its slices and its hash table."""
+    cluster = create_cluster(storage={"data_shards": 2, "parity_shards": 1})
+    parent = cluster.run_round()
+    cluster.kill(*locate_shards(cluster, 1))
+    for member in cluster.members:
+        update = cluster.create_update(member, 2, parent)
+        cluster.get_client(member).submit_update(update, parent=parent, timeout=TIMEOUT)
+    assert len(cluster.get_client().wait_for_model(2, timeout=TIMEOUT).manifest.inputs) == 4

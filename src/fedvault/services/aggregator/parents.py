@@ -23,7 +23,7 @@ from fedvault.services.aggregator.round_workers import RoundWorkers
 from fedvault.services.aggregator.workspace import ModelSlice, Workspace
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import ShardHashError
-from fedvault.shards.hashes import VerifiedTable
+from fedvault.shards.hashes import VerifiedTable, verify_table
 
 
 class ParentLoader:
@@ -32,6 +32,7 @@ class ParentLoader:
     Gives `workers` slices of the model of `round_number`, or of model 0 if that is None.
 
     `known` has the slices that this machine has computed in the previous round, which need no download.
+    Nor does `known_table`, that round's hash table, if the certified model has it.
     """
 
     def __init__(
@@ -40,9 +41,10 @@ class ParentLoader:
         round_number: int | None,
         known: Mapping[int, ModelSlice],
         workers: RoundWorkers,
+        known_table: bytes,
     ) -> None:
         self._context, self._round_number, self._known = context, round_number, known
-        self._workers, self._loaded = workers, set[int]()
+        self._workers, self._loaded, self._known_table = workers, set[int](), known_table
         self._model: tuple[StoredModel, BlobSource] | None = None
         self._locks: defaultdict[range | None, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._payload: Buffer | None = None
@@ -58,7 +60,10 @@ class ParentLoader:
             record = located.proof.record
             assert isinstance(record, ModelRecord) and record.attested.manifest.model
             model = record.attested.manifest.model
-            self._model = model, BlobSource(model.blob, get_endpoints(ledger.head.config, located.holders))
+            source = BlobSource(model.blob, get_endpoints(ledger.head.config, located.holders))
+            with suppress(ShardHashError):
+                source.table = verify_table(ledger.genesis.consortium_id, model.blob, self._known_table)
+            self._model = model, source
         return self._model
 
     async def _read_whole_model(self) -> Buffer | None:

@@ -39,7 +39,8 @@ logger = logging.getLogger(__name__)
 class RoundRunner:
     """One round on this machine. It keeps its part of the model after `run` is cancelled at the round's end.
 
-    `known_slices` has the previous model's slices by index. `progress` is notified after each poll.
+    `known_slices` has the previous model's slices by index, and `known_table` its hash table.
+    `progress` is notified after each poll.
     """
 
     def __init__(
@@ -48,13 +49,14 @@ class RoundRunner:
         head: Head,
         known_slices: Mapping[int, ModelSlice],
         progress: ConditionWaiters,
+        known_table: bytes = b"",
     ) -> None:
         genesis, parent = context.home.genesis, head.state.round.parent
         self._context, self._progress = context, progress
         self.coordinator = Coordinator(genesis, context.key, context.machine, head)
         self.workspace = RoundWorkers(context.workers, self.coordinator.view)
         self._parent = ParentLoader(
-            context, parent.round_number if parent else None, known_slices, self.workspace
+            context, parent.round_number if parent else None, known_slices, self.workspace, known_table
         )
         self._inputs = InputReader(context, self.workspace)
         # The computed slices, by decision digest and partition.

@@ -102,9 +102,10 @@ class TaskService:
         round_number = head.state.round.number
         self.drop_rounds(kept_count=1)
         known_slices = next((runner.list_published_slices() for runner in self.runners.values()), {})
+        table = next((runner.coordinator.model_table for runner in self.runners.values()), None)
         while head.state.round.number == round_number:
             runner = self.runners[round_number] = RoundRunner(
-                self.context, head, known_slices, self._progress
+                self.context, head, known_slices, self._progress, table.hashes if table else b""
             )
             try:
                 head = await self._run_until_round_end(runner, head)
