@@ -693,3 +693,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1521](1521-new-readers-with-replaced-keys.md) | Participants approved a reader by name after the validators had replaced its keys | Holds |
 | [1522](1522-removed-home-without-known-validators.md) | A removed home that knows at most f validators times out | Holds |
 | [1523](1523-suspension-in-a-task-of-three-again.md) | A second design for a suspension in a task of three | Holds |
+| [1566](1566-rounded-parent-in-a-float32-task.md) | A float32 task saved an untrained adapter in 16 bits | Holds |
+| [1567](1567-parent-table-from-the-previous-round.md) | A round stalled without the parent's holders, although the aggregators had the parent | Holds |
