@@ -17,5 +17,5 @@ answers its own probe as ready. That is the probe whose failure causes a declara
 interval meanwhile.
 
 `test_declared_nodes_return_at_once_when_another_node_is_down_or_full` required the return within the 0.5 s between a submission's two attempts on
-a full store, although the documented limit is a minute. Under load it failed 3 of 16 runs with the probe, and 0 of 8 without. With a full node, it
-now waits for the return before it submits.
+a full store, although the documented limit is a minute. Under load it failed 3 of 16 runs with the probe, and 0 of 8 without. A wait that was
+added to the test hid a bug of the client. [1500](1500-no-capacity-before-a-reinstatement.md) removes the wait, and fixes the bug.

@@ -1,12 +1,21 @@
 """A returned node is reinstated before its wait ends if a new blob needs it."""
 
+from pathlib import Path
+from unittest import mock
+
 import pytest
 
+from fedvault.client import submission
+from fedvault.errors import UnavailableError
 from fedvault.services.storage.node import NodeContext
+from fedvault.services.storage.own_state import OwnStateController
 from fedvault.services.storage.quota import DiskQuota
-from tests.cluster.harness import wait_until
-from tests.support.faulty_servers import start_faulty
+from tests.cluster.harness import TIMEOUT, wait_until
+from tests.support.faulty_servers import start_faulty, wrap_method
 from tests.support.node_states import read_nodes
+
+MEMBER = "member-00"
+WAITING_STAGE = "waiting for the reinstatement of"
 
 
 def extend_wait():
@@ -30,8 +39,57 @@ def test_declared_nodes_return_at_once_when_another_node_is_down_or_full(create_
     if is_full:
         start_faulty(cluster, report_full_disk, [faulty])
     start_faulty(cluster, extend_wait, declared)
-    if is_full:
-        # A submission retries while a node is down, but `no_capacity` ends it at its second attempt.
-        wait_until(lambda: "active" in {read_nodes(cluster)[name].state for name in declared}, interval=0.2)
     assert cluster.run_round().round_number == 2
     assert "active" in {read_nodes(cluster)[name].state for name in declared}
+
+
+def delay_reinstatement(trigger_path):
+    """The node changes its state only once `trigger_path` exists."""
+    extend_wait()
+
+    @wrap_method(OwnStateController, "submit_change")
+    async def submit_after_trigger(original, controller, change):
+        if Path(trigger_path).exists():
+            await original(controller, change)
+
+
+def delay_full_node(trigger_path):
+    report_full_disk()
+    delay_reinstatement(trigger_path)
+
+
+def test_submission_waits_only_for_a_reinstatement_that_gives_room(create_cluster, tmp_path):
+    """Each of the four members has two nodes, and a blob needs six."""
+    cluster, trigger_path = create_cluster(4, storage={"lost_after_seconds": 8}), tmp_path / "trigger"
+    parent, stages = cluster.run_round(), []
+    declared = cluster.list_names("storage", "member-03")
+    cluster.stop(*declared)
+    wait_until(lambda: all(read_nodes(cluster)[name].state == "lost" for name in declared), interval=0.2)
+    start_faulty(cluster, report_full_disk, cluster.list_names("storage", "member-01")[:1])
+    update, set_stage = cluster.create_update(MEMBER, 2, parent), submission.set_stage
+
+    def submit_update(on_wait):
+        def record_stage(description, *arguments):
+            stages.append(description)
+            set_stage(description, *arguments)
+            if description.startswith(WAITING_STAGE):
+                on_wait()
+
+        with mock.patch.object(submission, "set_stage", record_stage):
+            return cluster.get_client(MEMBER).submit_update(update, parent=parent, timeout=TIMEOUT)
+
+    def check_refusal(expected_wait_count):
+        stages.clear()
+        with pytest.raises(UnavailableError, match=r"^the storage nodes .* 1 are full$") as caught:
+            submit_update(lambda: None)
+        assert caught.value.code == "no_capacity"
+        assert sum(stage.startswith(WAITING_STAGE) for stage in stages) == expected_wait_count
+
+    # The declared nodes are down, then full, and then ready without ever returning.
+    check_refusal(0)
+    start_faulty(cluster, delay_full_node, declared, trigger_path)
+    check_refusal(0)
+    start_faulty(cluster, delay_reinstatement, declared, trigger_path)
+    with mock.patch.object(submission, "REINSTATEMENT_TIMEOUT_SECONDS", 0.0):
+        check_refusal(1)
+    assert submit_update(trigger_path.touch).round_number == 2

@@ -1,6 +1,7 @@
 """The submission of a member's update: one loop that executes the steps of `decide_next_step`."""
 
 import asyncio
+import math
 from contextlib import suppress
 from dataclasses import replace
 
@@ -38,6 +39,7 @@ from fedvault.client.updates import NewUpdate, Origin
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import list_holders
 from fedvault.formats.blocks import RecordProof
+from fedvault.formats.config import Config
 from fedvault.formats.requests import StoredUpload
 from fedvault.formats.state import UpdateEntry
 from fedvault.home.signing_log import (
@@ -54,11 +56,14 @@ from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.heads import Head
 from fedvault.remote.certification import UPLOAD_STAGE
 from fedvault.remote.ledger_client import LedgerClient
+from fedvault.remote.node_probes import MAX_PROBE_INTERVAL_SECONDS, find_returning_nodes
 from fedvault.remote.stored_shards import is_blob_lost
-from fedvault.runtime.tasks import set_stage, start_tasks
+from fedvault.runtime.tasks import set_stage, start_tasks, wait_at_most
 from fedvault.shards.errors import InvalidBlobError
 
 UPLOAD_RETRY_SECONDS = 0.5
+# A node requests its early reinstatement within a probe interval. One that lies may never request it.
+REINSTATEMENT_TIMEOUT_SECONDS = 2 * MAX_PROBE_INTERVAL_SECONDS
 
 
 def _find_key_error(session: Session, head: Head) -> FedvaultError | None:
@@ -91,6 +96,8 @@ class Submission:
         self._is_record_sent, self._keeper = False, UpdateKeeper(session)
         # Whether the ledger has certified the update before, and whether the home has begun an upload.
         self._is_repeated_update = self._is_repeated_upload = False
+        # The loop time at which all waits for reinstatements end. The first wait sets it.
+        self._reinstatement_deadline = math.inf
 
     async def run(self) -> Certificate:
         if read_reservation(self.session.home, self.round_id):
@@ -297,6 +304,28 @@ class Submission:
             set_stage(RESERVATION_STAGE, "no_quorum")
         await self.reserve_round(signed, is_dry_run=False)
 
+    async def _wait_for_reinstatement(self, config: Config, error: FedvaultError) -> bool:
+        """Return whether to repeat the upload that has failed with `error` on the full nodes of `config`."""
+        loop = asyncio.get_running_loop()
+        if loop.time() >= self._reinstatement_deadline:
+            return False
+        set_stage(f"probing the storage nodes: {error}", error.code)
+        if not (nodes := await find_returning_nodes(self.session.pool, config)):
+            return False
+
+        async def wait_for_node_change() -> None:
+            while all(self.ledger.head.config.nodes.get(node.node_id) == node for node in nodes):
+                await self.ledger.wait_for_head(self.ledger.head.header.height + 1)
+
+        names = ", ".join(node.name for node in nodes)
+        set_stage(f"waiting for the reinstatement of {names}: {error}", error.code)
+        deadline = min(self._reinstatement_deadline, loop.time() + REINSTATEMENT_TIMEOUT_SECONDS)
+        self._reinstatement_deadline = deadline
+        # The CONFIRM step that follows reports a refusal.
+        with suppress(RefusedError):
+            await wait_at_most(wait_for_node_change(), deadline - loop.time())
+        return True
+
     async def _certify_update(self) -> RecordProof | None:
         """Return None after a failure, which `state` then has."""
         signed = self.signed
@@ -304,13 +333,16 @@ class Submission:
         if self.state.failure:
             set_stage(f"retrying: {self.state.failure}", "unavailable")
             await asyncio.sleep(UPLOAD_RETRY_SECONDS)
+        # A node may be reinstated between the upload's start and its failure.
+        config = self.ledger.head.config
         try:
             await self._store_update(signed)
             self._is_record_sent = True
             return await signed.certify()
         except (RefusedError, InvalidInputError, UnavailableError) as error:
-            # Once every shard is stored, an error is the validators' answer.
             is_full = error.code == "no_capacity" and self._is_repeated_upload
+            is_full = is_full and not await self._wait_for_reinstatement(config, error)
+            # Once every shard is stored, an error is the validators' answer.
             is_final = signed.is_stored or is_full or error.code == "conflict"
             self._is_repeated_upload = True
             self.state = replace(self.state, is_confirmed=False, failure=error, is_failure_final=is_final)

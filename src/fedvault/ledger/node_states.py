@@ -186,6 +186,13 @@ def has_room_without(config: Config, node_ids: Iterable[int]) -> bool:
     return not count_missing_slots(config, config.storage)
 
 
+def reinstate_nodes(config: Config, node_ids: Iterable[int]) -> Config:
+    """Return `config` with the nodes `node_ids` active, without the checks of a record."""
+    for node_id in node_ids:
+        config = _replace_node_state(config, node_id, "active")
+    return config
+
+
 def get_vote_tag(is_early: bool) -> Tag:
     return Tag.EARLY_REINSTATEMENT if is_early else Tag.NODE_CHANGE_TIME
 

@@ -1,6 +1,5 @@
 """The validators end the wait of a node that they have declared lost while no new blob fits without it."""
 
-import asyncio
 import time
 from unittest import mock
 
@@ -16,6 +15,7 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.services.validator.storage_monitor import StorageMonitor
 from tests.support.consortium import Consortium, get_key
 from tests.support.repair import create_loss_record, create_own_state_record, sign_timed_votes
+from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 NODE_ID = 0
 
@@ -37,15 +37,19 @@ class LostNode:
         votes, _ = sign_timed_votes(self.consortium, self.ledger.head.config, tag, record.change, times_ms)
         return replace(record, votes=votes, is_early=True)
 
-    def request_vote(self, monkeypatch, faulty_node_ids, status_fields=None, is_early=True):
-        """The faulty nodes are down, unless they answer with `status_fields`."""
+    def request_vote(self, monkeypatch, faulty_node_ids, status_fields=None, is_early=True, lag_seconds=0):
+        """The faulty nodes are down, unless they answer with `status_fields`.
+
+        They lack the latest block for the first `lag_seconds`.
+        """
         nodes = self.ledger.head.config.nodes
 
         async def call_node(pool, endpoint, *arguments, **options):
             is_faulty = any(nodes[node_id].endpoint == endpoint for node_id in faulty_node_ids)
             if is_faulty and status_fields is None:
                 raise UnavailableError("the node is down")
-            return Status("ready", 0, 0, 0.0, **(status_fields if is_faulty else {}))
+            height = self.ledger.head.header.height - (is_faulty and read_loop_time() < lag_seconds)
+            return Status("ready", height, 0, 0.0, **(status_fields if is_faulty else {}))
 
         async def run_monitor():
             monitor = StorageMonitor(self.ledger, mock.AsyncMock(), get_key("member-01", "validator"), None)
@@ -56,7 +60,7 @@ class LostNode:
                 await monitor.close()
 
         monkeypatch.setattr(ConnectionPool, "call", call_node)
-        return asyncio.run(run_monitor())
+        return run_in_virtual_time(run_monitor())[0]
 
 
 def test_only_early_votes_end_the_wait():
@@ -101,3 +105,11 @@ def test_validator_votes_during_the_wait_only_if_the_node_answers_its_probe(monk
         waiting.request_vote(monkeypatch, (NODE_ID, 1, 2, 3), is_early=is_early)
     assert waiting.request_vote(monkeypatch, (1, 2, 3), is_early=is_early).signature
     assert LostNode(time_ms=0).request_vote(monkeypatch, (NODE_ID, 1, 2, 3), is_early=is_early).signature
+
+
+def test_node_that_cannot_follow_the_ledger_is_no_room_for_a_blob(monkeypatch):
+    """A correct follower pauses for up to 3 s after a batch."""
+    lost = LostNode()
+    with pytest.raises(RefusedError, match="its wait continues"):
+        lost.request_vote(monkeypatch, (1, 2, 3), {}, lag_seconds=4)
+    assert lost.request_vote(monkeypatch, (1, 2, 3), {}, lag_seconds=3600).signature

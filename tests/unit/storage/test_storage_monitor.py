@@ -1,6 +1,7 @@
 """A validator's votes against a storage node that answers no probe."""
 
 import asyncio
+import time
 from contextlib import suppress
 from unittest import mock
 
@@ -8,13 +9,14 @@ import pytest
 
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.governance import SetParameters
-from fedvault.formats.storage_requests import ReportNode
+from fedvault.formats.repair import NodeStateChange
+from fedvault.formats.storage_requests import DateNodeChange, ReportNode
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.validator.storage_monitor import StorageMonitor
 from tests.support.consortium import Consortium, get_key
 from tests.support.governance import commit_changes
 from tests.support.node_faults import find_first_vote_minute
-from tests.support.repair import create_state_record
+from tests.support.repair import create_loss_record, create_state_record
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 
@@ -86,3 +88,33 @@ def test_owner_cannot_restart_the_timer_of_a_dead_node(monkeypatch, ready_minute
         return minute
 
     assert run_in_virtual_time(find_vote_minute())[0] == expected_minute
+
+
+def test_probe_for_a_reinstatement_ends_the_outage(monkeypatch):
+    """The node is declared after 30 minutes, and is ready only between two probes, 4 minutes later."""
+    call_node = mock.AsyncMock(side_effect=UnavailableError("the node is down"))
+    monkeypatch.setattr(ConnectionPool, "call", call_node)
+    consortium = Consortium(6)
+    ledger, reporter = consortium.create_ledger(), get_key("member-02", "validator").public_key
+
+    async def count_minutes_until_vote(monitor):
+        for minute in range(90):
+            if await monitor.answer(reporter, ReportNode(0, None)):
+                return minute
+            await asyncio.sleep(60.01)
+
+    async def time_second_outage():
+        monitor = StorageMonitor(ledger, mock.AsyncMock(), get_key("member-01", "validator"), None)
+        assert await count_minutes_until_vote(monitor) == 30
+        time_ms = int(1000 * time.time()) + 86_400_000
+        consortium.commit(ledger, create_loss_record(consortium, ledger.head, 0, time_ms=time_ms))
+        await asyncio.sleep(270)
+        request = DateNodeChange(NodeStateChange(0, "active", 0), 0, False)
+        with mock.patch.object(ConnectionPool, "call", mock.AsyncMock(return_value=mock.Mock(state="ready"))):
+            await monitor.answer(ledger.head.config.nodes[0].endpoint.public_key, request)
+        consortium.commit(ledger, create_state_record(consortium, ledger.head, 0, "active"))
+        minute_count = await count_minutes_until_vote(monitor)
+        await monitor.close()
+        return minute_count
+
+    assert run_in_virtual_time(time_second_outage())[0] == 31

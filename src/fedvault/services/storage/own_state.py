@@ -148,7 +148,7 @@ class OwnStateController:
         elif now >= self._next_probe_time:
             self._next_probe_time = now + compute_probe_interval(config)
             async with node.open_temporary_pool() as pool:
-                unready_node_ids = await find_unready_nodes(pool, config)
+                unready_node_ids = await find_unready_nodes(pool, config, node.replica.header.height)
             node.is_needed_for_blobs = not has_room_without(config, unready_node_ids)
 
     async def _declare_if_overdue(self, sequence: int) -> None:

@@ -63,11 +63,13 @@ class _Watch:
     """A reported node. Once it has been at fault long enough, `overdue_sequence` is that of its LossClaim.
 
     A reinstatement changes that sequence, so a vote after it needs another failed check.
+    `has_outage_ended` is set if the node has passed the probe for a reinstatement since the last check.
     """
 
     check: NodeCheck
     is_collector: bool = False
     overdue_sequence: int | None = None
+    has_outage_ended: bool = False
 
 
 class StorageMonitor:
@@ -109,7 +111,8 @@ class StorageMonitor:
     async def _has_room_for_blob(self) -> bool:
         async with self._store_probe_lock:
             if asyncio.get_running_loop().time() >= self._store_probe_time + STORE_PROBE_SECONDS:
-                self._unready_node_ids = await find_unready_nodes(self._pool, self._ledger.head.config)
+                head = self._ledger.head
+                self._unready_node_ids = await find_unready_nodes(self._pool, head.config, head.header.height)
                 self._store_probe_time = asyncio.get_running_loop().time()
         return has_room_without(self._ledger.head.config, self._unready_node_ids)
 
@@ -122,6 +125,8 @@ class StorageMonitor:
                 await probe_node(self._pool, self._consortium_id, node)
             except FedvaultError as error:
                 raise RefusedError(f"{node.name} failed a probe, so its wait continues: {error}") from error
+            if watch := self._watches.get(node.node_id):
+                watch.has_outage_ended = True
 
     async def _date_change(self, sender: bytes, request: DateNodeChange) -> TimedVote:
         """Votes for a later sequence would let the node backdate its next declaration."""
@@ -183,6 +188,9 @@ class StorageMonitor:
             config = self._ledger.head.config
             interval, now = compute_probe_interval(config), asyncio.get_running_loop().time()
             names = watch.check.failed_blobs
+            if watch.has_outage_ended:
+                watch.has_outage_ended = False
+                failed_seconds.pop(None, None)
             if claim.sequence != timed_sequence:
                 timed_sequence = claim.sequence
                 failed_seconds = {None: failed_seconds[None]} if None in failed_seconds else {}
