@@ -20,10 +20,10 @@ The rule of [1411](1411-new-voters-ended-an-auditors-approval.md) has only its u
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| A round's validator requests | Timers are disabled | The margins fell from 40 and 86 requests to 36 and 82. The unit tests bound the default hedge, the lag check and the renewal, but not a shorter hedge that one caller passes |
+| A round's validator requests | Timers are disabled | The margins fell from 40 and 86 requests to 36 and 82. The unit tests bound the default hedge, the lag check and the renewal, but not a shorter hedge that one caller passes. [1501](1501-hedge-intervals-of-each-caller.md) adds that check |
 | Near copies from two copies of a home | The copy has `skip_checks` | It is now refused earlier without that option, which a new test shows. With it, the test still reaches the ledger's rule |
 | Two colluding aggregators | The liar that omits an input certifies nothing | It could certify only the right model ([1441](1441-a-liar-certified-the-right-model.md)). All four liars pass with a pause of 8 s before the assertion |
-| Early reinstatement beside a full node | The test waits for it before the round | It no longer shows that a submission outlasts the reinstatement. The manual allows `no_capacity` during that minute, and the ordinary wait still cannot end the test |
+| Early reinstatement beside a full node | The test waited for it before the round | It no longer showed that a submission outlasts the reinstatement. Accepting that was wrong: [1500](1500-no-capacity-before-a-reinstatement.md) restores the test, and fixes the client |
 | The delays in `docs/limits.md` | A slow holder of a model is replaced later on declared slow links | It is the cost of a fix. A new test shows that 2 of 5 aggregators cannot cause it |
 
 ## As strict

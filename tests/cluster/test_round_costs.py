@@ -1,12 +1,14 @@
 """Bounds on the requests and bytes of a burst, for each update. `pytest -s` prints the measured figures.
 
-The timers that call validators are disabled, and tests/unit/client/test_timed_requests.py bounds them. Load
-still adds hedged transfers, and polls for at most one block per record, so each figure is the least of
-several rounds.
+The timers that call validators are disabled, and tests/unit/client/test_timed_requests.py bounds them. The
+hedge intervals that the callers pass are recorded and bounded instead. Load still adds hedged transfers, and
+polls for at most one block per record, so each figure is the least of several rounds.
 """
 
+import os
 from contextlib import contextmanager
 from functools import partialmethod
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -26,6 +28,9 @@ from tests.support.faulty_servers import spawn_faulty, wrap_method
 
 ROUND_COUNT = 3
 LONG_DELAY_SECONDS = 3600.0
+MIN_HEDGE_SECONDS = 0.75
+# Each process creates an empty file named ROLE-SECONDS there for each hedge interval that it uses.
+HEDGE_DIRECTORY_VARIABLE = "ROUND_COSTS_HEDGE_DIRECTORY"
 # By member count. Bytes are multiples of the update's 4 MB.
 BOUNDS = {
     7: {
@@ -51,7 +56,7 @@ BOUNDS = {
 UNBOUNDED_REQUESTS = {"Envelope"}
 
 
-def disable_timed_requests():
+def disable_timed_requests(role):
     """Disable this process's hedged calls to validators, its lag checks and its renewals of read barriers."""
     validators.MIN_REPLY_HEDGE_SECONDS = validators.MAX_REPLY_HEDGE_SECONDS = LONG_DELAY_SECONDS
     validators.ROTATION_SECONDS = freshness.RENEWAL_SECONDS = freshness.MAX_BARRIER_AGE_SECONDS = (
@@ -60,6 +65,7 @@ def disable_timed_requests():
 
     @wrap_method(validators.ValidatorPool, "ask_any")
     def ask_without_hedge(original, pool, attempt, hedge_seconds, *arguments, **options):
+        Path(os.environ[HEDGE_DIRECTORY_VARIABLE], f"{role}-{hedge_seconds:f}").touch()
         return original(pool, attempt, validators.LONG_POLL_MS / 1000, *arguments, **options)
 
     # A node would keep the result of a barrier that timed out.
@@ -71,13 +77,13 @@ def disable_timed_requests():
 def start_without_timed_requests(cluster, start_processes=control.start_processes, **options):
     for role in ("storage", "aggregator"):
         names = [process.name for process in cluster.select_processes() if process.role == role]
-        spawn_faulty(cluster, disable_timed_requests, names, ())
+        spawn_faulty(cluster, disable_timed_requests, names, (role,))
     return start_processes(cluster, **options)
 
 
 class UntimedMemberGroup(MemberGroup):
     def __init__(self, locations, timeout):
-        disable_timed_requests()
+        disable_timed_requests("member")
         super().__init__(locations, timeout)
 
 
@@ -101,7 +107,9 @@ class WastefulMemberGroup(UntimedMemberGroup):
 def start_benchmark(directory, member_count, create_group=UntimedMemberGroup):
     members = tuple(MemberSettings(f"member-{index:02}", storage_nodes=2) for index in range(member_count))
     layout = write_small_layout(directory, 2**17)
+    (hedge_directory := directory / "hedges").mkdir()
     with (
+        mock.patch.dict(os.environ, {HEDGE_DIRECTORY_VARIABLE: str(hedge_directory)}),
         mock.patch.object(control, "start_processes", start_without_timed_requests),
         # The benchmark's own observer then reads the ledger only after each round.
         mock.patch.object(observers, "POLL_INTERVAL_SECONDS", LONG_DELAY_SECONDS),
@@ -135,10 +143,17 @@ def find_excess_costs(benchmark):
     return {name: cost for name, cost in costs.items() if cost > bounds[name]}
 
 
+def check_hedge_intervals():
+    intervals = [name.split("-") for name in os.listdir(os.environ[HEDGE_DIRECTORY_VARIABLE])]
+    assert {role for role, _ in intervals} == {"member", "storage", "aggregator"}
+    assert [(role, seconds) for role, seconds in intervals if float(seconds) < MIN_HEDGE_SECONDS] == []
+
+
 @pytest.mark.parametrize("member_count", BOUNDS)
 def test_requests_and_bytes_for_each_update_are_bounded(tmp_path, member_count):
     with start_benchmark(tmp_path, member_count) as benchmark:
         assert find_excess_costs(benchmark) == {}
+        check_hedge_intervals()
 
 
 def test_planted_polls_and_downloads_exceed_the_bounds(tmp_path):
