@@ -21,7 +21,13 @@ from fedvault.remote.holder_probes import probe_holder
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.stored_shards import find_stored_shards
 from fedvault.remote.transfers import Transfers
-from fedvault.runtime.tasks import gather_all, start_background_task, wait_at_most, wait_for_first
+from fedvault.runtime.tasks import (
+    gather_all,
+    run_without_stage,
+    start_background_task,
+    wait_at_most,
+    wait_for_first,
+)
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.scheduler import Job, Source
@@ -147,7 +153,7 @@ class Upload:
         try:
             self._check_receipt(config, shard_index, receipt)
         except UnavailableError:
-            if not (self.read_head and (head := await self.read_head())):
+            if not (self.read_head and (head := await run_without_stage(self.read_head()))):
                 raise
             self._check_receipt(head.config, shard_index, receipt)
         self.receipts.setdefault(shard_index, receipt)
@@ -285,7 +291,7 @@ class Upload:
         while await has_refusal.wait():
             has_refusal.clear()
             if self.check_refusal:
-                await self.check_refusal()
+                await run_without_stage(self.check_refusal())
 
     async def complete(self, config: Config) -> tuple[Receipt, ...]:
         """Return a valid receipt for every shard.

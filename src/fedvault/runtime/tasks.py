@@ -72,6 +72,15 @@ async def run_with_timeout(
         _stage.reset(token)
 
 
+async def run_without_stage(operation: Awaitable[T]) -> T:
+    """Keep the stage of the enclosing `run_with_timeout`, which describes a concurrent operation."""
+    token = _stage.set(None)
+    try:
+        return await operation
+    finally:
+        _stage.reset(token)
+
+
 async def wait_at_most(operation: Awaitable[object], timeout: float | None) -> None:
     """Cancel `operation` after `timeout` seconds. Python 3.11's `wait_for` can lose a cancellation."""
     try:

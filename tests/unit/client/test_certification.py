@@ -4,14 +4,15 @@ import asyncio
 
 import pytest
 
-from fedvault.errors import UnavailableError
+from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
 from fedvault.ledger.authorization import check_receipts
 from fedvault.ledger.placement import rank_nodes
-from fedvault.remote.certification import certify_blob
+from fedvault.remote.certification import UPLOAD_STAGE, certify_blob
 from fedvault.remote.shard_writer import Upload
 from fedvault.remote.transfers import Transfers
+from fedvault.runtime.tasks import run_with_timeout, set_stage
 from tests.support.consortium import Consortium
 from tests.support.governance import create_key_rotation
 from tests.support.pools import UnmeasuredPool
@@ -119,3 +120,41 @@ def test_holder_that_voids_every_receipt_or_renews_none_is_replaced(renews):
 
     assert faulty not in {receipt.node_id for receipt in run_in_virtual_time(certify())[0]}
     assert renewals == [faulty]
+
+
+@pytest.mark.parametrize("is_refusal", [False, True], ids=["invalid receipt", "refusal"])
+def test_timeout_names_the_upload_after_a_read_barrier_beside_it(is_refusal):
+    consortium, receivers, barrier_count = Consortium(), [], 0
+    ledger, consortium_id = consortium.create_ledger(), consortium.consortium_id
+    config, blob = ledger.head.config, consortium.create_blob(ledger.head, "member-00", bytes(32))
+
+    async def send(node, shard_index):
+        receivers.append(node.node_id)
+        if len(receivers) > 1:
+            await asyncio.Event().wait()
+        if is_refusal:
+            raise RefusedError("a false refusal")
+        return Receipt(0, bytes(64))
+
+    async def read_barrier():
+        nonlocal barrier_count
+        barrier_count += 1
+        set_stage("reading the ledger")
+        return ledger.head
+
+    async def certify():
+        transfers = Transfers(UnmeasuredPool())
+        upload = Upload(
+            consortium_id,
+            blob,
+            config.storage,
+            transfers,
+            send,
+            check_refusal=read_barrier,
+            read_head=read_barrier,
+        )
+        await run_with_timeout(certify_blob(MemoryLedgerClient(ledger, blob), upload, tuple), 1)
+
+    with pytest.raises(UnavailableError, match=f"while {UPLOAD_STAGE}$"):
+        run_in_virtual_time(certify())
+    assert barrier_count == 1
