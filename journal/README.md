@@ -695,3 +695,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1523](1523-suspension-in-a-task-of-three-again.md) | A second design for a suspension in a task of three | Holds |
 | [1566](1566-rounded-parent-in-a-float32-task.md) | A float32 task saved an untrained adapter in 16 bits | Holds |
 | [1567](1567-parent-table-from-the-previous-round.md) | A round stalled without the parent's holders, although the aggregators had the parent | Holds |
+| [1500](1500-no-capacity-before-a-reinstatement.md) | `submit` failed with `no_capacity` while a reinstatement was pending | Holds |
+| [1501](1501-hedge-intervals-of-each-caller.md) | No test bounded the hedge interval that a caller passes | Holds |
+| [1502](1502-an-uploads-timeout-named-the-ledger.md) | The timeout of an upload named the ledger | Holds |
+| [1503](1503-a-cancelled-rebuild-counts-as-failed.md) | A cancelled rebuild counts as the repairer's failure | Holds |
+| [1504](1504-a-lagging-node-counted-as-room.md) | A node that could not follow the ledger counted as room for a blob | Holds |
+| [1505](1505-a-reinstatement-kept-the-outages-timer.md) | A node's return between two probes did not end its outage | Holds |
