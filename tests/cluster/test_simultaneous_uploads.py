@@ -7,6 +7,7 @@ import pytest
 
 from fedvault import Client, RefusedError
 from fedvault.client import reservations
+from fedvault.remote.shard_writer import Upload
 from tests.cluster.harness import TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
 from tests.support.interrupted_submissions import CrashError
@@ -84,6 +85,36 @@ def test_one_of_two_registered_near_copies_is_saved_at_its_retry(cluster, update
     assert_near_copy_refused(first, update)
     assert submit_update(second, update).round_number == 2
     assert submit_update(first, cluster.create_update(MEMBER, 3)).round_number == 1
+
+
+def test_refused_adapter_is_not_certified_in_place_of_a_later_one(cluster, tmp_path, update):
+    """The third refusal is that of a repeated upload of a second adapter, which the home copies first."""
+    client = cluster.get_client(MEMBER, "default")
+
+    async def register_and_crash(ledger, upload):
+        await reservations.register_at_validators(ledger, upload)
+        raise CrashError
+
+    with mock.patch(REGISTRATION_TARGET, register_and_crash), pytest.raises(CrashError):
+        submit_update(client, update)
+    with Client(tmp_path / "copy", task="second") as copy:
+        for factor in (1, 1, 1 + 2**-19):
+            assert_near_copy_refused(copy, {name: values * factor for name, values in update.items()})
+        submit_update(client, update)
+        client.revoke_update(2, "test", timeout=TIMEOUT)
+        assert submit_update(copy, cluster.create_update(MEMBER, 3)).round_number == 1
+
+
+def test_refusal_of_another_adapter_leaves_the_kept_update(cluster):
+    client, updates = cluster.get_client(MEMBER), [cluster.create_update(MEMBER, seed) for seed in range(4)]
+    for tensors in updates[:3]:
+        with mock.patch.object(Upload, "complete", side_effect=CrashError), pytest.raises(CrashError):
+            submit_update(client, tensors)
+    with pytest.raises(RefusedError) as caught:
+        client.submit_update(cluster.create_update(MEMBER, 4), 2, timeout=TIMEOUT)
+    assert caught.value.code == "round_not_open"
+    with pytest.raises(RefusedError, match="already has update"):
+        submit_update(client, updates[3])
 
 
 def test_withdrawn_upload_that_is_then_reserved_still_refuses_its_near_copy(cluster, tmp_path, update):

@@ -294,7 +294,10 @@ class Client:
         origin = Origin(round_number, tuple(parents), parent_task, reference, max_round, lacks_parent_values)
         update, log = NewUpdate(genesis, payload, origin), TrainingLog(self.home, self.task)
         submit = submit_unchecked_update if skip_checks else submission.submit_update
-        with log.record_attempt(update.fingerprint, round_number, parents):
+        with (
+            UpdateKeeper(session).remove_on_refusal(update.fingerprint),
+            log.record_attempt(update.fingerprint, round_number, parents),
+        ):
             certificate = self.run(submit(session, update), timeout, elapsed_seconds=elapsed_seconds)
         log.record_saved_round(certificate.round_number)
         return certificate

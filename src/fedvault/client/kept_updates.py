@@ -4,11 +4,12 @@ A node cannot release an uncertified shard: its sender could still certify it. S
 other updates, the home keeps a copy of the next one, and later calls submit that instead of their own.
 """
 
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 from fedvault.client.session import Session
 from fedvault.client.updates import NewUpdate, Origin
-from fedvault.errors import DurabilityError, InvalidInputError
+from fedvault.errors import DurabilityError, InvalidInputError, RefusedError
 from fedvault.formats.encoding import Struct, decode, encode
 from fedvault.formats.state import RoundState
 from fedvault.runtime.files import create_directory, write_file
@@ -69,6 +70,20 @@ class UpdateKeeper:
             number = int(self._repeated_path.read_bytes().partition(b" ")[0])
             if number < round_state.number + (round_state.phase != "open"):
                 self.remove_kept_update()
+
+    @contextmanager
+    def remove_on_refusal(self, fingerprint: bytes) -> Iterator[None]:
+        """Remove the kept update if it has `fingerprint` and its submission ends with a final error.
+
+        Otherwise a later call could certify an update that was reported as refused.
+        """
+        try:
+            yield
+        except (RefusedError, InvalidInputError):
+            with suppress(OSError, InvalidInputError):
+                if decode(self._kept_path.read_bytes(), _KeptUpdate).fingerprint == fingerprint:
+                    self.remove_kept_update()
+            raise
 
     def remove_kept_update(self) -> None:
         with suppress(OSError):
