@@ -7,13 +7,18 @@ import pytest
 
 from fedvault import Client, RefusedError, UnavailableError
 from fedvault.client.simultaneous_uploads import check_simultaneous_uploads
+from fedvault.formats.round_records import EvidenceRecord
+from fedvault.ledger.round_keys import MAX_KEYS_PER_ROUND
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
 from tests.known_issues.support import KnownIssueError, known_issue
+from tests.support.consortium import Consortium
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
+from tests.support.governance import create_key_rotation
 from tests.support.interrupted_submissions import CrashError, submit_until_reserved
 from tests.support.storage import delete_round_shards
+from tests.unit.ledger.support import get_outcome
 
 MEMBER = "member-00"
 
@@ -180,3 +185,17 @@ def test_own_loops_training_under_another_momentum_is_refused_without_the_previo
         assert error.code == "replay"
         return
     raise KnownIssueError("two rounds have certified the same training")
+
+
+@known_issue
+def test_requests_under_a_21st_submit_key_of_a_round_stay_evidence():
+    consortium = Consortium()
+    ledger = consortium.create_ledger()
+    for _ in range(MAX_KEYS_PER_ROUND):
+        consortium.commit(ledger, create_key_rotation(consortium, ledger.head, MEMBER, "submit"))
+    updates = [consortium.create_update(ledger.head, MEMBER, variant) for variant in range(2)]
+    record = EvidenceRecord(*(update.signed for update in updates))
+    assert [get_outcome(ledger, item) for item in (*updates, record)] == ["unauthorized"] * 2 + ["valid"]
+    consortium.commit(ledger, create_key_rotation(consortium, ledger.head, MEMBER, "submit"))
+    if get_outcome(ledger, record) != "valid":
+        raise KnownIssueError("the requests are no evidence once their key is replaced")
