@@ -701,3 +701,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1503](1503-a-cancelled-rebuild-counts-as-failed.md) | A cancelled rebuild counts as the repairer's failure | Holds |
 | [1504](1504-a-lagging-node-counted-as-room.md) | A node that could not follow the ledger counted as room for a blob | Holds |
 | [1505](1505-a-reinstatement-kept-the-outages-timer.md) | A node's return between two probes did not end its outage | Holds |
+| [1630](1630-a-refused-adapter-was-certified-later.md) | A refused adapter was certified by a later submission | Holds |
+| [1631](1631-loss-votes-do-not-expire.md) | Loss votes from separate outages add up | Holds |
+| [1632](1632-close-votes-outlast-a-pause.md) | Close votes outlast a pause | Holds |
+| [1633](1633-evidence-under-a-21st-key.md) | Requests under a round's 21st submit key can escape evidence | Holds |
