@@ -2,7 +2,7 @@
 
 Continues [1480](1480-the-second-flower-call-got-the-full-time.md). **Found by** a model that tested that fix. The bug is open.
 
-**Symptom.** A client with one process for each round, which ignores `max-seconds` and `steps` and needs over half of the round, misses every round after a missed one.
+**Symptom.** A client with one process for each round misses every round after a missed one if two calls do not fit: it ignores `max-seconds` and `steps`, or loads its model in each call.
 
 **Cause.** Each process that starts after a round without its input calls the client twice before it submits.
 

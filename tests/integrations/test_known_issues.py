@@ -20,6 +20,7 @@ from tests.integrations.trainers import copy_adapter, create_compiled_trainer, s
 from tests.integrations.wrapper_client import (
     LEARNING_RATE,
     MAX_DISTANCE,
+    DistillingClient,
     MaskedOptimizer,
     StandaloneOptimizer,
     WrapperClient,
@@ -117,3 +118,16 @@ def test_trainer_of_a_compiled_model_resumes_with_add_callback(create_task, tmp_
         except ValueError as error:
             assert "checkpoint index" in str(error)
             raise KnownIssueError("the Trainer expects the checkpoint of a whole model") from error
+
+
+@known_issue
+def test_wrong_student_of_a_teacher_with_gradients_is_refused(create_task):
+    task = create_task(last_round=1)
+    client = DistillingClient(task, torch.optim.AdamW, is_teacher_frozen=False)
+    client.model.active_peft_config.lora_alpha *= 2
+    with task.run_responding_peers():
+        try:
+            client.run_rounds()
+        except InvalidInputError:
+            return
+    raise KnownIssueError("the training with another lora_alpha is certified")

@@ -24,6 +24,7 @@ from tests.integrations.trainers import copy_adapter, create_trainer
 from tests.integrations.wrapper_client import (
     LEARNING_RATE,
     MAX_DISTANCE,
+    DistillingClient,
     MaskedOptimizer,
     StandaloneOptimizer,
     WrapperClient,
@@ -474,3 +475,24 @@ def test_new_process_keeps_the_masks_and_counters_of_a_constructor(create_task, 
         task.roll_back(0)
         run_script(task, tmp_path, MaskedOptimizer)
     assert_trained_from_parents(task, [3])
+
+
+def test_copies_follow_each_parent_if_a_frozen_teacher_runs_first(create_task):
+    task = create_task(last_round=2)
+    with task.run_responding_peers():
+        DistillingClient(task, Wrapper).run_rounds()
+    assert_trained_from_parents(task, [1, 2])
+
+
+@pytest.mark.parametrize("message", ["lora_alpha", "not in the adapter"])
+def test_frozen_teacher_does_not_pass_the_checks_for_a_wrong_student(create_task, message):
+    task = create_task(last_round=1)
+    client = DistillingClient(task, list)
+    if message == "lora_alpha":
+        client.model.active_peft_config.lora_alpha *= 2
+    else:
+        client.model.lm_head.requires_grad_(True)
+    client.optimizer = torch.optim.AdamW(client.model.parameters())
+    with task.run_responding_peers(), pytest.raises(InvalidInputError, match=message):
+        client.run_rounds()
+    assert task.client.get_round(1).updates == []

@@ -6,7 +6,7 @@ pytest.importorskip("peft")
 
 import numpy as np
 import torch
-from safetensors.numpy import load_file
+from safetensors.numpy import load_file, save_file
 
 from fedvault.integrations.deadlines import Deadline
 from tests.integrations import training
@@ -172,3 +172,54 @@ def test_resumed_round_has_a_whole_pass_through_its_stream(create_task, tmp_path
     task = create_task(last_round=2)
     recorder = crash_and_resume(task, tmp_path, 5, dataset=TinyStream(), max_steps=100)
     assert (len(task.get_models(MEMBER)), len(recorder.adapters)) == (3, 4)
+
+
+def assert_checkpoint_has_adapter(trainer, task, checkpoint):
+    assert_equal_tensors(
+        load_file(checkpoint / "adapter_model.safetensors"), copy_adapter(trainer.model, task.spec)
+    )
+
+
+def test_compiled_model_of_model_init_is_saved_and_resumed(create_task, tmp_path):
+    task = create_task(steps=4, last_round=1)
+    crashed, resumed = (
+        create_compiled_trainer(task, tmp_path, save_strategy="steps", save_steps=2) for _ in range(2)
+    )
+    crashed.model_init = resumed.model_init = lambda: torch.compile(
+        training.load_tiny_model(), backend="eager"
+    )
+    crashed.add_callback(training.CrashCallback())
+    with pytest.raises(training.CrashError):
+        crashed.train()
+    assert_checkpoint_has_adapter(crashed, task, tmp_path / "checkpoint-2")
+    resumed.add_callback(StepActions({2: raise_crash_error}))
+    with pytest.raises(training.CrashError):
+        resumed.train(resume_from_checkpoint=True)
+    assert_checkpoint_has_adapter(resumed, task, tmp_path / "checkpoint-2")
+
+
+def test_resume_that_restores_no_adapter_trains_from_the_parent(create_task, tmp_path):
+    task = create_task(steps=4, last_round=1)
+    save_compiled_checkpoint(task, tmp_path)
+    save_file({}, tmp_path / "checkpoint-2" / "adapter_model.safetensors")
+    resumed, recorder = create_trainer(task, tmp_path)
+    with task.run_responding_peers():
+        resumed.train(resume_from_checkpoint=True)
+    assert_equal_tensors(recorder.adapters[0], task.get_models(MEMBER)[0].tensors)
+
+
+@pytest.mark.parametrize("completed_step_count", [0, 1, 3])
+def test_preempted_trainer_submits_its_round_after_the_resume(create_task, tmp_path, completed_step_count):
+    task = create_task(steps=4, last_round=1)
+    preempted, _ = create_trainer(task, tmp_path, enable_jit_checkpoint=True)
+    (manager,) = [
+        item.jit_manager for item in preempted.callback_handler.callbacks if hasattr(item, "jit_manager")
+    ]
+    preempted.add_callback(StepActions({completed_step_count: manager._enable_checkpoint}))
+    with task.run_responding_peers():
+        preempted.train()
+        current = task.client.get_round(1)
+        assert (current.state, current.updates) == ("open", [])
+        resumed, recorder = create_trainer(task, tmp_path)
+        resumed.train(resume_from_checkpoint=True)
+    assert (len(task.get_models(MEMBER)), len(recorder.adapters)) == (2, 4 - completed_step_count)

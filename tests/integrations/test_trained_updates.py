@@ -330,6 +330,21 @@ def test_gradual_restoration_of_local_weights_is_refused(member, location):
     member.assert_trained_rounds(0)
 
 
+@pytest.mark.parametrize("is_last", [False, True])
+@pytest.mark.parametrize(
+    "event", ["on_step_begin", "on_substep_end", "on_pre_optimizer_step", "on_optimizer_step"]
+)
+def test_callback_that_restores_local_weights_within_a_step_is_refused(member, event, is_last):
+    trainer = member.create_trainer(gradient_accumulation_steps=2)
+    restore_weights, callback = training.create_restoring_hook(trainer.model), TrainerCallback()
+    setattr(callback, event, lambda *arguments, **options: restore_weights())
+    callbacks = trainer.callback_handler.callbacks
+    callbacks.insert(len(callbacks) if is_last else 0, callback)
+    with pytest.raises(InvalidInputError, match=r"changed outside the optimizer|before its first step"):
+        trainer.train()
+    member.assert_trained_rounds(0)
+
+
 @pytest.mark.parametrize("changes_weights", [False, True])
 def test_hook_is_accepted_if_it_only_reads_the_weights_or_is_allowed(member, changes_weights):
     trainer = member.create_trainer(
@@ -370,6 +385,17 @@ def test_model_that_does_not_train_exactly_the_adapter_is_refused(member, modify
     modify_model(trainer.model)
     with pytest.raises(InvalidInputError, match=message):
         trainer.train()
+    member.assert_trained_rounds(0)
+
+
+def test_base_weight_that_is_unfrozen_during_training_is_refused(member):
+    class UnfreezeCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, model, optimizer, **options):
+            if state.global_step == 2:
+                optimizer.param_groups[0]["params"].append(model.lm_head.weight.requires_grad_(True))
+
+    with pytest.raises(InvalidInputError, match="is not part of the adapter"):
+        member.create_trainer(callbacks=[UnfreezeCallback()]).train()
     member.assert_trained_rounds(0)
 
 

@@ -78,3 +78,18 @@ class WrapperClient(NumPyClient):
     def run_rounds(self, last_round=None):
         options = {"task": self.task.name, "last_round": last_round, "timeout": TIMEOUT}
         run_flower_client(self, self.task.home, tensor_names=self.names, **options)
+
+
+class DistillingClient(WrapperClient):
+    """Runs a teacher with the received weights first, without torch.no_grad."""
+
+    def __init__(self, task, create_optimizer, is_teacher_frozen=True):
+        super().__init__(task, create_optimizer)
+        self.teacher = training.load_tiny_model()
+        if is_teacher_frozen:
+            self.teacher.requires_grad_(False)
+
+    def fit(self, parameters, config):
+        load_adapter_tensors(self.teacher, dict(zip(self.names, parameters, strict=True)))
+        self.teacher(input_ids=torch.arange(8)[None])
+        return super().fit(parameters, config)

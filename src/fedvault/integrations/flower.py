@@ -21,7 +21,13 @@ from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.flower_messages import FlowerNode
 from fedvault.integrations.metrics import MetricNames, check_metric_names, select_metrics
 from fedvault.integrations.participant import Participant
-from fedvault.integrations.updates import RepeatedUpdateError, Tensors, check_dependence, is_nearest_to_parent
+from fedvault.integrations.updates import (
+    RepeatedUpdateError,
+    Tensors,
+    UnchangedUpdateError,
+    check_dependence,
+    is_nearest_to_parent,
+)
 from fedvault.runtime.arguments import check_arguments
 
 if _HAS_PEFT := find_spec("peft") is not None:
@@ -29,6 +35,9 @@ if _HAS_PEFT := find_spec("peft") is not None:
     from fedvault.integrations.model_observer import ModelObserver
 if _HAS_TORCH := find_spec("torch") is not None:
     from fedvault.integrations.optimizers import clear_state_at_first_step
+
+# Of the first call's max-seconds. A tenth of the deadline is reserved for the submission.
+_MIN_CHECK_TIME_FRACTION = 1 / 32
 
 _logger = logging.getLogger(__name__)
 
@@ -142,9 +151,8 @@ class _FlowerMember:
                 with suppress(RepeatedUpdateError):
                     return self._participant.complete_round(model.next_round, tensors)
 
-    def _build_train_config(self, model: Model, config: Mapping[str, Any]) -> dict[str, Any]:
+    def _build_train_config(self, model: Model, config: Mapping[str, Any], seconds: float) -> dict[str, Any]:
         """A client cannot be interrupted, so its config has the time and the steps that fit the deadline."""
-        seconds = self._participant.read_training_seconds()
         values = dict(model.plan.hyperparameters)
         if steps := model.plan.steps:
             if steps * self._step_seconds > seconds:
@@ -154,7 +162,8 @@ class _FlowerMember:
         return {"server-round": model.next_round, "max-seconds": seconds} | _override_values(config, values)
 
     def _train_update(self, model: Model, config: Mapping[str, Any], start: Tensors) -> Tensors:
-        train_config = self._build_train_config(model, config)
+        seconds = self._participant.read_training_seconds()
+        train_config = self._build_train_config(model, config, seconds)
         steps = train_config["steps"] if model.plan.steps else 0
         start_time = time.monotonic()
         update = self._call_train(train_config, start)
@@ -163,9 +172,18 @@ class _FlowerMember:
             _logger.info(
                 "round %d: training again to check that the client loads the model", model.next_round
             )
-            # The second call gets only the time and the steps that remain.
-            check_config = self._build_train_config(model, config)
-            check_dependence(partial(self._call_train, check_config), start, update)
+            # The second call gets only the time and the steps that remain, or else a part of the reserve.
+            remaining = self._participant.read_training_seconds()
+            check_config = self._build_train_config(
+                model, config, max(remaining, _MIN_CHECK_TIME_FRACTION * seconds)
+            )
+            try:
+                check_dependence(partial(self._call_train, check_config), start, update)
+            except UnchangedUpdateError:
+                _logger.warning(
+                    "round %d: that call trained nothing, so it is repeated in full", model.next_round
+                )
+                check_dependence(partial(self._call_train, train_config), start, update)
             self._is_dependence_checked = True
         self._previous_update = update
         return update

@@ -1,6 +1,7 @@
 """One process's training of a PeftModel for a round, and the checks that it yields a valid update."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from itertools import chain
 from typing import Any
 
@@ -20,6 +21,10 @@ from fedvault.formats.spec import Dtype
 from fedvault.integrations import optimizers
 from fedvault.integrations.optimizers import sample_elements
 from fedvault.integrations.step_hooks import CHANGE_ADVICE, HookMonitor
+
+_CHECKPOINT_SAMPLE_LENGTH = 64
+# A resume can round the adapter to bfloat16 or float16.
+_ROUNDING_TOLERANCES = {"rtol": 2**-7, "atol": 2**-24}
 
 
 class Progress(msgspec.Struct):
@@ -58,10 +63,6 @@ class LocalRound:
             )
         self._check_optimizer()
         self._hook_monitor = HookMonitor(self._parameters)
-        other_tensors = optimizers.get_optimized_tensors(optimizer) - set(self._parameters)
-        self._other_parameters = {
-            name: item for name, item in model.named_parameters() if item in other_tensors
-        }
         self._statistics = {name: item.clone() for name, item in get_running_statistics(model).items()}
         self._sample = self._parent_sample = self._replaced_sample = sample_elements(self._parameters)
 
@@ -89,6 +90,26 @@ class LocalRound:
         for parameter, values in zip(self._parameters, trained, strict=True):
             parameter.detach().copy_(values)
 
+    def get_checkpoint_sample(self) -> list[float]:
+        """Return a few elements of the adapter, as the last step or load has left them."""
+        return list(self._sample[:: len(self._sample) // _CHECKPOINT_SAMPLE_LENGTH + 1].tolist())
+
+    def has_checkpoint_weights(self, expected: list[float]) -> bool:
+        """Return False if the adapter differs from the checkpoint, whose sample was `expected`."""
+        if not (expected and self._are_changes_checked()):
+            return True
+        actual = self.get_checkpoint_sample()
+        return len(actual) == len(expected) and bool(
+            torch.allclose(torch.tensor(actual), torch.tensor(expected), **_ROUNDING_TOLERANCES)
+        )
+
+    @contextmanager
+    def forbid_changes(self) -> Iterator[None]:
+        """Check that the body leaves the adapter unchanged. An optimizer may run in the backward pass."""
+        sample = sample_elements(self._parameters)
+        yield
+        self._check_unchanged(sample, sample_elements(self._parameters))
+
     def holds_parent(self) -> bool:
         """Return whether the adapter still has the weights of load_parent."""
         return bool(torch.equal(sample_elements(self._parameters), self._parent_sample))
@@ -98,7 +119,7 @@ class LocalRound:
         if not self._allow_unchecked_model:
             self._hook_monitor.wrap_hooks(self._optimizer)
         if self.progress.step_count:
-            self._check_not_restored()
+            self.check_not_restored()
             return
         optimizers.restore_training_weights(self._optimizer)
         # A change to the evaluation weights and back rounds them.
@@ -110,8 +131,11 @@ class LocalRound:
         self._load_tensors(start_tensors, keep_offsets=True)
 
     def check_gradients(self) -> None:
-        for name, parameter in self._other_parameters.items():
-            if parameter.grad is not None and parameter.grad.any():
+        # The optimizer can gain parameters in any step.
+        other_tensors = optimizers.get_optimized_tensors(self._optimizer) - set(self._parameters)
+        trained = {item for item in other_tensors if item.grad is not None}
+        for name, parameter in self.model.named_parameters() if trained else ():
+            if parameter in trained and parameter.grad.any():
                 raise InvalidInputError(
                     f"parameter {name} is trained but is not part of the adapter, so the update would not "
                     "fit the global model's base weights. Set its requires_grad to False"
@@ -149,7 +173,7 @@ class LocalRound:
             raise InvalidInputError(
                 f"round {progress.round_number}: the adapter has non-finite values. The training diverged"
             )
-        self._check_not_restored()
+        self.check_not_restored()
         optimizers.restore_training_weights(self._optimizer)
 
     def has_used_gradient(self) -> bool:
@@ -186,7 +210,7 @@ class LocalRound:
     def _find_weight_copies(self) -> None:
         self.progress.weight_copy_keys |= optimizers.find_weight_copy_keys(self._optimizer, self._parameters)
 
-    def _check_not_restored(self) -> None:
+    def check_not_restored(self) -> None:
         """The optimizer itself may return to the replaced weights, by repeating a round without a model."""
         sample = sample_elements(self._parameters)
         if torch.equal(sample, self._replaced_sample) and not torch.equal(sample, self._sample):
@@ -194,9 +218,14 @@ class LocalRound:
                 f"round {self.progress.round_number}: after its step {self.progress.step_count}, the adapter "
                 "was overwritten with the weights that the global model replaced. Check the other callbacks"
             )
-        # A schedule-free optimizer replaces the weights for an evaluation.
-        is_checked = not (self._allow_unchecked_model or optimizers.has_evaluation_weights(self._optimizer))
-        if is_checked and self._sample.isfinite().all() and not torch.equal(sample, self._sample):
+        self._check_unchanged(self._sample, sample)
+
+    def _are_changes_checked(self) -> bool:
+        """A schedule-free optimizer replaces the weights for an evaluation."""
+        return not (self._allow_unchecked_model or optimizers.has_evaluation_weights(self._optimizer))
+
+    def _check_unchanged(self, expected: Any, sample: Any) -> None:
+        if self._are_changes_checked() and expected.isfinite().all() and not torch.equal(sample, expected):
             raise InvalidInputError(
                 f"round {self.progress.round_number}: after its step {self.progress.step_count}, the adapter "
                 f"was changed outside the optimizer, {CHANGE_ADVICE}"

@@ -137,12 +137,17 @@ class ModelObserver:
                 except InvalidInputError as error:
                     self._errors.append(str(error))
                 else:
+                    is_trainable = any(item.requires_grad for item in get_adapter_parameters(model))
+                    if self._model is not None and not is_trainable:
+                        continue
                     self._model = model
                     self._base_checksums = {
                         name: (item, _compute_checksum(item))
                         for name, item in _get_trainable_base_tensors(model).items()
                     }
-                    handle.remove()
+                    # A frozen model can be a teacher, which the trained model follows.
+                    if is_trainable or not needs_gradients:
+                        handle.remove()
                     if needs_gradients:
                         self._optimizers = ClientOptimizers(model, state_keys or StateKeys(), clear_once)
 
@@ -181,6 +186,10 @@ class ModelObserver:
         """
         if not self.check_models():
             return False
+        if self._errors and not self.has_observed_training() and self._has_received_tensors():
+            raise InvalidInputError(
+                f"the Flower client's only correct PeftModel was not trained, and another: {self._errors[0]}"
+            )
         if self._hook_monitor:
             self._hook_monitor.check_hooks()
         if self._optimizers and not self._allow_unchecked_model:
@@ -202,6 +211,13 @@ class ModelObserver:
                     f"the result has the values of tensor {names_by_content[content]} as {name}, expected "
                     "the arrays in the order of tensor_names"
                 )
+        return True
+
+    def _has_received_tensors(self) -> bool:
+        try:
+            _check_loaded_tensors(get_adapter_tensors(self._model, self._spec), self._start)
+        except InvalidInputError:
+            return False
         return True
 
     def has_observed_training(self) -> bool:

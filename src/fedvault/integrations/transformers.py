@@ -2,8 +2,8 @@
 
 import logging
 import os
-from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, Literal
@@ -36,6 +36,8 @@ from fedvault.runtime.arguments import check_arguments
 _STATE_KEY = "FedvaultProgress"
 # This step count is far more than a warmup or a gradient scaler needs for its first effective step.
 _MAX_UNTRAINED_STEP_COUNT = 100
+# The events after on_step_begin whose changes of the adapter would count as the optimizer's.
+_INNER_STEP_EVENTS = ("on_substep_end", "on_pre_optimizer_step", "on_optimizer_step")
 
 # Whether the round has no step of the current interval yet, has all of them, or lacks its first ones.
 _IntervalState = Literal["empty", "whole", "partial"]
@@ -83,6 +85,8 @@ class _SavedState(msgspec.Struct):
     task_id: str = ""
     # The script's own value of each hyperparameter that a plan has replaced.
     script_values: dict[str, Any] = {}
+    # The result of LocalRound.get_checkpoint_sample, or empty in a checkpoint of release 0.2.
+    adapter_sample: list[float] = []
 
 
 class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
@@ -145,6 +149,10 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         # The parent's evaluation results and example count, from its request until the next step.
         self._evaluation: dict[str, Any] | None = None
         self._example_count = 0
+        # The CallbackHandler of _wrap_callbacks.
+        self._handler: Any = None
+        # Whether enable_jit_checkpoint stops the run. Its checkpoint continues the round.
+        self._is_preempted = False
 
     def on_init_end(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
         """The Trainer sends this event only to the callbacks that its constructor receives."""
@@ -172,6 +180,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         if args is not self._args:
             args = self._args = trainer_plan.copy_arguments(args, state)
             _checkpoint_inner_model(model, state)
+        self._wrap_callbacks(state)
+        self._is_preempted = False
 
         def join(participant: Participant) -> _Parent:
             check_base_model(
@@ -190,6 +200,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._round = LocalRound(
                 unwrap_model(model), optimizer, progress, allow_unchecked_model=self._allow_unchecked_model
             )
+            is_restored = self._round.has_checkpoint_weights(saved.adapter_sample)
             self._optimizer, self._scheduler = optimizer, kwargs["lr_scheduler"]
             self._schedule = Schedule(
                 args, optimizer, self._scheduler, kwargs["train_dataloader"], state.max_steps
@@ -214,7 +225,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             trainer_plan.warn_of_unused_names(args, self.plan)
             if state.global_step == 0 and (round_count := self._count_planned_rounds()):
                 trainer_plan.check_length(state, round_count, self._steps_per_round)
-            self._begin_run(state, control)
+            self._begin_run(state, control, is_restored=is_restored)
             if self._evaluation is not None and not loop_args.eval_on_start:
                 loop_args.eval_on_start, self._evaluating_args = True, loop_args
 
@@ -277,6 +288,10 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
                 self._end_interval(state, control)
 
     def on_train_end(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
+        if self._is_preempted:
+            self._consortium.close()
+            self._evaluation = None
+            return
         is_adapter_replaced = args.load_best_model_at_end and state.best_model_checkpoint
         with self._handle_event(state):
             self._report_metrics()
@@ -306,6 +321,36 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._load_parent(state, control, is_new_run=True)
         self._evaluation = None
         self._check_planned_end()
+
+    def _wrap_callbacks(self, state: Any) -> None:
+        """Observe the Trainer's other callbacks, which can precede or follow this one in each event."""
+        trainer = trainer_plan.find_trainer(state)
+        if trainer is None or trainer.callback_handler is self._handler:
+            return
+        handler = self._handler = trainer.callback_handler
+        call_event = handler.call_event
+
+        def call_checked_event(event: str, args: Any, state: Any, *arguments: Any, **options: Any) -> Any:
+            is_checked = event in ("on_step_begin", *_INNER_STEP_EVENTS) and self in handler.callbacks
+            if not is_checked:
+                return call_event(event, args, state, *arguments, **options)
+            with self._handle_event(state):
+                with self._round.forbid_changes() if event in _INNER_STEP_EVENTS else nullcontext():
+                    control = call_event(event, args, state, *arguments, **options)
+                if event == "on_step_begin":
+                    self._round.check_not_restored()
+            return control
+
+        handler.call_event = call_checked_event
+        for callback in handler.callbacks:
+            if manager := getattr(callback, "jit_manager", None):
+                manager.execute_jit_checkpoint = partial(
+                    self._save_preempted_run, manager.execute_jit_checkpoint
+                )
+
+    def _save_preempted_run(self, save_checkpoint: Callable[[], None]) -> None:
+        self._is_preempted = True
+        save_checkpoint()
 
     def _check_planned_end(self) -> None:
         """The schedule has reached its end, so the script cannot continue with the task."""
@@ -337,6 +382,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._origin_step,
             self._parent.task_id,
             self._script_values,
+            self._round.get_checkpoint_sample(),
         )
         state.stateful_callbacks[_STATE_KEY] = msgspec.to_builtins(saved)
 
@@ -355,9 +401,13 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         steps = self._steps_per_round
         return not ((state.global_step - self._origin_step) % steps if steps else state.epoch % 1)
 
-    def _begin_run(self, state: Any, control: Any) -> None:
+    def _begin_run(self, state: Any, control: Any, *, is_restored: bool) -> None:
         """Continue the round of a resumed checkpoint if it is still the current one; else load the parent."""
         parent, progress = self._parent, self._round.progress
+        if not is_restored:
+            _logger.warning(
+                "the resume has not restored the checkpoint's adapter, so its training is discarded"
+            )
         is_current = (
             progress.round_number == parent.round_number and progress.parent_fingerprint == parent.fingerprint
         )
@@ -368,14 +418,14 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         is_shifted = bool(epoch_steps and self._origin_step % epoch_steps and state.global_step % epoch_steps)
         # After a stream's first pass, it skips the batches of every pass, and so the rest of this one.
         is_shifted |= bool(self._origin_step and not (self._steps_per_round or epoch_steps))
-        if is_current and progress.step_count and not self._is_finished():
+        if is_current and is_restored and progress.step_count and not self._is_finished():
             self._round.restore_frozen_tensors(parent.start_tensors)
             self._follow_plan(state, progress.step_count)
             # The checkpoint of an epoch's last step precedes on_epoch_end, which a resume does not repeat.
             if is_at_boundary:
                 self._end_interval(state, control)
         else:
-            self._load_parent(state, control, is_new_run=state.global_step == 0)
+            self._load_parent(state, control, is_new_run=state.global_step == 0 or not is_restored)
             self._interval_state = "empty" if is_at_boundary else "partial"
             if not is_at_boundary:
                 _logger.warning(
@@ -398,6 +448,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
 
     def _end_interval(self, state: Any, control: Any, *, is_early: bool = False) -> None:
         """Submit the adapter and load the next parent, unless the round needs another interval."""
+        if self._is_preempted:
+            return
         interval_state, self._interval_state = self._interval_state, "empty"
         if interval_state == "partial":
             self._follow_plan(state)
@@ -499,10 +551,17 @@ def _checkpoint_inner_model(outer_model: Any, state: Any) -> None:
     """For a compiled PeftModel, the Trainer would save no tensor of the adapter, and load a whole model."""
     if not (hasattr(outer_model, "_orig_mod") and (trainer := trainer_plan.find_trainer(state))):
         return
-    model, save = unwrap_model(trainer.model), trainer._save
-    trainer._save = lambda directory=None, state_dict=None: save(directory, model.state_dict())
-    trainer._load_from_checkpoint = partial(load_adapter_checkpoint, model)
-    trainer._load_best_model = lambda: load_adapter_checkpoint(model, trainer.state.best_model_checkpoint)
+    save = trainer._save
+
+    def get_model() -> Any:
+        """With model_init, each call of Trainer.train creates another model."""
+        return unwrap_model(trainer.model)
+
+    trainer._save = lambda directory=None, state_dict=None: save(directory, get_model().state_dict())
+    trainer._load_from_checkpoint = lambda directory: load_adapter_checkpoint(get_model(), directory)
+    trainer._load_best_model = lambda: load_adapter_checkpoint(
+        get_model(), trainer.state.best_model_checkpoint
+    )
 
 
 def _count_examples(dataloader: Any, results: dict[str, Any]) -> int:

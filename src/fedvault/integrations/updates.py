@@ -79,7 +79,8 @@ def check_dependence(train: Callable[[Tensors], Tensors], parent: Tensors, updat
     """Raise InvalidInputError unless `train`, which returned `update` for `parent`, starts from its argument.
 
     `train` is called once, with a random offset of the update's magnitude added to the tensors of `parent`
-    that `update` has changed. `train` need not load the frozen ones.
+    that `update` has changed. `train` need not load the frozen ones. Raises UnchangedUpdateError if it
+    returns its argument, which does not show where its training starts.
     """
     generator = np.random.default_rng()
     changed = {name: values for name, values in parent.items() if not np.array_equal(values, update[name])}
@@ -95,6 +96,7 @@ def check_dependence(train: Callable[[Tensors], Tensors], parent: Tensors, updat
         for name, values in changed.items()
     }
     result = train(perturbed)
+    check_changed(result, perturbed)
     retained_fraction = sum(
         float(np.vdot(result[name].astype(np.float64) - update[name], perturbed[name] - parent[name]))
         for name in parent
