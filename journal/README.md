@@ -705,3 +705,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1631](1631-loss-votes-do-not-expire.md) | Loss votes from separate outages add up | Holds |
 | [1632](1632-close-votes-outlast-a-pause.md) | Close votes outlast a pause | Holds |
 | [1633](1633-evidence-under-a-21st-key.md) | Requests under a round's 21st submit key can escape evidence | Holds |
+| [1546](1546-a-resume-that-restored-no-adapter.md) | A resume that restored no adapter | Holds |
+| [1547](1547-a-teacher-that-ran-first.md) | A teacher that ran first | Holds |
+| [1548](1548-callbacks-within-a-step.md) | Callbacks within a step | Holds |
+| [1549](1549-a-preempted-trainer.md) | A preempted Trainer | Holds |
+| [1550](1550-a-second-flower-call-without-a-step.md) | A second Flower call without a step | Holds |
+| [1551](1551-a-base-weight-that-was-unfrozen-later.md) | A base weight that was unfrozen later | Holds |
