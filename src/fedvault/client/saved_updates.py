@@ -84,7 +84,7 @@ async def confirm_saved(
 
     For a record that an earlier call has committed, `head` is that of a read barrier.
 
-    A quorum with old disks can commit in an epoch that has ended. So if a holder proves a later epoch than
+    A quorum with old disks can commit in an epoch that has ended. So if a server proves a later epoch than
     the certificate's, the validators of that epoch must have the certificate too.
     """
     record, ledger = proof.record, session.ledger

@@ -55,6 +55,7 @@ from fedvault.home.signing_log import (
 from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.heads import Head
 from fedvault.remote.certification import UPLOAD_STAGE
+from fedvault.remote.later_epochs import fetch_epoch_proofs
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.node_probes import MAX_PROBE_INTERVAL_SECONDS, find_returning_nodes
 from fedvault.remote.stored_shards import is_blob_lost
@@ -100,6 +101,11 @@ class Submission:
         self._reinstatement_deadline = math.inf
 
     async def run(self) -> Certificate:
+        # A proof that arrives before the last check of `confirm_saved` keeps an ended epoch from saving.
+        async with start_tasks(fetch_epoch_proofs(self.session.pool, self.head.config, self.ledger.verifier)):
+            return await self._run_steps()
+
+    async def _run_steps(self) -> Certificate:
         if read_reservation(self.session.home, self.round_id):
             # One validator's head may lack the certificate of an earlier call, and its revocation.
             await self._confirm_head()

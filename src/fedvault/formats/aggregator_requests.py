@@ -14,7 +14,7 @@ from fedvault.formats.model_requests import (
     ReadModelSlice,
     StoreInitialModel,
 )
-from fedvault.formats.requests import AnnounceUpdate, GetStatus
+from fedvault.formats.requests import AnnounceUpdate, GetEpochProof, GetStatus
 from fedvault.formats.round_ids import RoundScoped
 from fedvault.formats.statements import MAX_MEMBER_COUNT, ExclusionReason, Manifest, MemberSignatures
 
@@ -103,6 +103,7 @@ class ConfirmGroupKey(Struct, frozen=True, tag="confirm_group_key"):
 
 AggregatorRequest: TypeAlias = (
     GetStatus
+    | GetEpochProof
     | AnnounceUpdate
     | StoreInitialModel
     | ReadInitialModel

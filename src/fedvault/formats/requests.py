@@ -451,6 +451,15 @@ LedgerRead: TypeAlias = (
 )
 
 
+class GetEpochProof(Struct, frozen=True, tag="get_epoch_proof"):
+    """A request for the proof that `epoch` has ended.
+
+    To a storage node or aggregator, also while it recovers. Reply: EpochProof, or None if it has none.
+    """
+
+    epoch: Unsigned
+
+
 class StoreShard(Struct, frozen=True, tag="store_shard"):
     """A request to store a shard of an update.
 

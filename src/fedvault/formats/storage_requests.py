@@ -8,7 +8,7 @@ from fedvault.formats.blobs import Blob, ReceiptClaim
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
 from fedvault.formats.model_requests import ExpectModel, PullModelShard, ReadModelSlice
 from fedvault.formats.repair import LossClaim, NodeStateChange
-from fedvault.formats.requests import GetStatus, ListShards, ReadShard, StoreShard, WaitTime
+from fedvault.formats.requests import GetEpochProof, GetStatus, ListShards, ReadShard, StoreShard, WaitTime
 from fedvault.formats.round_ids import RoundScoped
 
 # A report only counts further damaged shards, and their node then counts as missing all of its shards.
@@ -167,6 +167,7 @@ class ScrubReport(Struct, frozen=True):
 
 StorageRequest: TypeAlias = (
     GetStatus
+    | GetEpochProof
     | StoreShard
     | ListShards
     | ReadShard

@@ -136,6 +136,10 @@ class Verifier:
     def epoch(self) -> int:
         return len(self.epoch_proofs)
 
+    def find_epoch_proof(self, epoch: int) -> EpochProof | None:
+        """Return the proof that `epoch` has ended, or None if no later epoch is known."""
+        return self.epoch_proofs[epoch] if epoch < self.epoch else None
+
     def _get_epoch_keys(self, epoch: int) -> tuple[bytes, ...]:
         return self.epoch_proofs[epoch - 1].next_validator_keys if epoch else self._genesis_keys
 

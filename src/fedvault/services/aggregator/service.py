@@ -23,7 +23,7 @@ from fedvault.formats.model_requests import (
     ReadModelSlice,
     StoreInitialModel,
 )
-from fedvault.formats.requests import AnnounceUpdate, GetStatus, Status
+from fedvault.formats.requests import AnnounceUpdate, GetEpochProof, GetStatus, Status
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Call, Server
 from fedvault.remote.keyring import Keyring
@@ -113,6 +113,8 @@ class AggregatorService:
                 time.time(),
                 gauges={"has_decryption_key": float(has_key)},
             )
+        if isinstance(request, GetEpochProof):
+            return self._context.ledger.verifier.find_epoch_proof(request.epoch)
         if isinstance(request, StoreInitialModel):
             return self._context.initial_models.store_part(request, call.body)
         identity = head.config.identities[call.peer_key]

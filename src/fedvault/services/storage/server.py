@@ -12,7 +12,7 @@ from fedvault.formats import storage_requests as storage
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import decode
 from fedvault.formats.model_requests import ExpectModel, PullModelShard, ReadModelSlice
-from fedvault.formats.requests import GetStatus, ListShards, ReadShard, Status, StoreShard
+from fedvault.formats.requests import GetEpochProof, GetStatus, ListShards, ReadShard, Status, StoreShard
 from fedvault.network.server import Call, Server
 from fedvault.runtime.log_writer import is_log_failing
 from fedvault.runtime.tasks import wait_at_most
@@ -147,6 +147,8 @@ class StorageServer:
         request: storage.StorageRequest = call.request
         if isinstance(request, GetStatus):
             return self._get_status(request.checks_disk)
+        if isinstance(request, GetEpochProof):
+            return self._node.ledger.verifier.find_epoch_proof(request.epoch)
         if isinstance(request, storage.StoreRepairedShard) or (isinstance(request, StoreShard) and call.body):
             return await self._uploads.store(call.body)
         peer = await self._identify_peer(call.peer_key, request)

@@ -194,10 +194,8 @@ class Uploads:
         purpose: Purpose = "model" if header.is_model else "update"
         # An upload empties the trash if it needs the space.
         is_full = not (indexes or node.quota.trash_bytes or node.quota.has_capacity(size, purpose))
-        proofs = node.ledger.verifier.epoch_proofs
-        return ShardListing(
-            indexes, is_full, proofs[epoch] if epoch is not None and epoch < len(proofs) else None
-        )
+        proof = None if epoch is None else node.ledger.verifier.find_epoch_proof(epoch)
+        return ShardListing(indexes, is_full, proof)
 
     async def admit(self, peer: Identity, request: UploadRequest, length: int) -> memoryview:
         """Return the buffer for the shard's `length` bytes, or raise FedvaultError."""
