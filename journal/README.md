@@ -711,3 +711,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1549](1549-a-preempted-trainer.md) | A preempted Trainer | Holds |
 | [1550](1550-a-second-flower-call-without-a-step.md) | A second Flower call without a step | Holds |
 | [1551](1551-a-base-weight-that-was-unfrozen-later.md) | A base weight that was unfrozen later | Holds |
+| [1560](1560-other-servers-prove-a-later-epoch.md) | A restored quorum saved an update, although reachable servers knew a later epoch | Holds |
