@@ -4,6 +4,7 @@ from fedvault.services.storage.shard_files import HEADER_BYTES
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
+from tests.support.storage import list_shard_files, read_fingerprints, set_node_states
 
 WIPED, LAGGING, ABSENT = (
     ("member-00-validator", "member-01-validator"),
@@ -23,6 +24,10 @@ def recover_without_round_2(cluster):
     cluster.run_round()
     for name in (ABSENT, *cluster.list_names("storage")):
         wait_for_round(cluster, name, 3)
+    recover_from_lagging_validator(cluster)
+
+
+def recover_from_lagging_validator(cluster):
     cluster.kill()
     cluster.wipe(*WIPED)
     for name in WIPED:
@@ -89,3 +94,23 @@ def test_erasure_of_another_update_keeps_the_lost_rounds_shards_without_fingerpr
         )
     )
     assert all(path.exists() for paths in shards.values() for path in paths)
+
+
+def test_shards_whose_moves_were_lost_return_from_the_trash(create_cluster):
+    cluster = create_cluster(storage={"data_shards": 2, "parity_shards": 2})
+    cluster.run_round()
+    expected, nodes = read_fingerprints(cluster, [1]), cluster.list_names("storage")
+    wait_for_round(cluster, LAGGING, 2)
+    cluster.kill(LAGGING)
+    for suffix in ("-0", "-1"):
+        drained = [name for name in nodes if name.endswith(suffix)]
+        set_node_states(cluster, drained, "draining")
+        for name in drained:
+            wait_until(lambda name=name: not list_shard_files(cluster, name))
+        set_node_states(cluster, drained, "active")
+    recover_from_lagging_validator(cluster)
+    cluster.delete_from_home("auditor-0", "cache")
+    for name in nodes:
+        (cluster.get_data_directory(name) / "head").unlink(missing_ok=True)
+    cluster.start(*nodes)
+    assert read_fingerprints(cluster, [1]) == expected

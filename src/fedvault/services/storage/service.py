@@ -21,7 +21,7 @@ from fedvault.services.lifecycle import (
 )
 from fedvault.services.owner_marker import ForeignDirectoryError
 from fedvault.services.storage.adoption import adopt_directory, check_mounted
-from fedvault.services.storage.assignments import MEMORY_PATH, AssignmentDatabase
+from fedvault.services.storage.assignments import FIRST_POSITION, MEMORY_PATH, AssignmentDatabase
 from fedvault.services.storage.database_file import discard_database, is_corruption
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.replica import ForeignDatabaseError, LedgerReplica
@@ -93,6 +93,17 @@ async def _void_earlier_receipts(options: ServiceOptions, node: NodeContext) -> 
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
+async def _restore_assigned_trash(node: NodeContext) -> None:
+    """If the validators have lost a shard's move, the ledger assigns the former holder's file again."""
+    trash_keys, position = await asyncio.to_thread(node.files.list_trash_keys), FIRST_POSITION
+    while trash_keys and (page := node.database.list_damaged_assignments(position)):
+        positions = {item.key: item.position for item in page}
+        for key in await asyncio.to_thread(node.files.restore_trash, trash_keys.intersection(positions)):
+            logger.warning("restored %s from the trash, because it is assigned to this node", key.file_name)
+            node.replica.set_damaged(positions[key], key, False)
+        position = page[-1].position
+
+
 async def _check_database(node: NodeContext) -> None:
     """Raise FedvaultError unless the database is on disk, for which the trash is emptied if need be."""
     await node.quota.check_disk_space(node.database.compute_required_bytes())
@@ -120,6 +131,10 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
         # Receipts under another key are invalid, so a node without the current key is never ready.
         if identity.is_key_current() and not identity.is_endpoint_changed():
             await _void_earlier_receipts(options, node)
+            try:
+                await _restore_assigned_trash(node)
+            except OSError as error:
+                logger.warning("cannot restore the assigned shards from the trash: %s", error)
             logger.info("ready at height %d", node.replica.header.height)
             storage_server.start_serving()
             node.start_task(repeat_step(recover_from_full_disk))

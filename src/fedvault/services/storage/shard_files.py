@@ -17,7 +17,7 @@ import re
 import secrets
 import struct
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -415,17 +415,21 @@ class ShardFiles:
         paths = _list_directory(self.trash_directory)
         return {key for path in paths if (key := ShardKey.from_file_name(path.name))}
 
-    def restore_trash(self) -> None:
-        """Move each file of the trash back, unless a file has taken its path or the disk refuses."""
-        buckets = set()
-        for source in _list_directory(self.trash_directory):
-            if (key := ShardKey.from_file_name(source.name)) and not (path := self.get_path(key)).exists():
-                with _log_failure("restore", source):
+    def restore_trash(self, keys: Iterable[ShardKey] | None = None) -> set[ShardKey]:
+        """Move the trash's files `keys`, by default all, back. Return those that have moved.
+
+        A file stays if another has taken its path or the disk refuses.
+        """
+        restored = set()
+        for key in self.list_trash_keys() if keys is None else keys:
+            if not (path := self.get_path(key)).exists():
+                with _log_failure("restore", source := self._locate_file(key, True)):
                     self._create_directory(path.parent)
                     os.rename(source, path)
-                    buckets.add(path.parent)
-        for bucket in buckets:
+                    restored.add(key)
+        for bucket in {self.get_path(key).parent for key in restored}:
             sync_directory(bucket)
+        return restored
 
     def move_to_trash(self, key: ShardKey) -> int:
         """Return the bytes moved. The file's modification time becomes the time of its deletion."""
