@@ -150,3 +150,15 @@ def test_erasure_deletes_an_upload_of_version_2_only_if_the_database_records_it(
     erase_uploads(UploadEraser(node))
     assert scenario.files.get_size(recorded) is None and not scenario.files.list_trash_keys()
     assert scenario.files.get_size(found)
+
+
+@pytest.mark.parametrize("sender", [SENDER, None])
+def test_erasure_that_release_0_2_has_recorded_covers_unassigned_files(tmp_path, caplog, sender):
+    """That release wrote no `erased_fingerprint/` row, and the upgrade keeps its database."""
+    scenario = UncertifiedUploads(tmp_path)
+    key, node = scenario.write_shard(1, SENDER), scenario.erase_update()
+    node.replica.erased_fingerprints.clear()
+    node.database.add_unassigned(key, 1, sender, 0)
+    erase_uploads(UploadEraser(node))
+    is_reported = f"keeping {scenario.files.get_path(key)}" in caplog.text
+    assert (bool(scenario.files.get_size(key)), is_reported) == (sender is None, sender is None)

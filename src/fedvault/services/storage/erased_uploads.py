@@ -30,9 +30,9 @@ class UploadEraser:
         self._counts = 0, 0
         # The trash's files that the known erasures do not cover.
         self._spared_keys: set[ShardKey] = set()
-        # The unassigned files that were compared with the first `_fingerprint_count` erased fingerprints.
+        # The unassigned files that were checked against `_erasure_count` erased blobs and fingerprints.
         self._checked_keys: set[ShardKey] = set()
-        self._fingerprint_count = 0
+        self._erasure_count = 0
 
     async def _is_uncertified(self, blob: Blob) -> bool:
         """The validators decide, because a node also has spare copies of the member's certified updates."""
@@ -93,11 +93,12 @@ class UploadEraser:
     async def _erase_unassigned_files(self) -> Exception | None:
         """Check the files that the collector has not moved to the trash. Return the last error."""
         node, failure = self._node, None
-        if not (fingerprint_count := len(node.replica.erased_fingerprints)):
+        # Release 0.2 recorded only an erasure's blob, and not its fingerprint.
+        if not (erasure_count := len(node.replica.erased_blobs) + len(node.replica.erased_fingerprints)):
             return None
         keys = node.database.list_keys_without_entry()
-        self._checked_keys.intersection_update(keys if fingerprint_count == self._fingerprint_count else ())
-        self._fingerprint_count = fingerprint_count
+        self._checked_keys.intersection_update(keys if erasure_count == self._erasure_count else ())
+        self._erasure_count = erasure_count
         for key in keys - self._checked_keys:
             if key in node.incoming:
                 continue
