@@ -5,7 +5,7 @@ from typing import Literal, TypeAlias
 from fedvault.formats.encoding import Name, Struct, Unsigned
 from fedvault.formats.round_ids import RoundId
 
-ChangeKind: TypeAlias = Literal["identity", "reader", "first_audit", "readable_exclusion"]
+ChangeKind: TypeAlias = Literal["identity", "reader", "auditor_approval", "first_audit", "readable_exclusion"]
 
 
 class NotableChange(Struct, frozen=True):
@@ -13,6 +13,7 @@ class NotableChange(Struct, frozen=True):
 
     - identity: gave it a new key or address.
     - reader: gave it access to other members' updates in the task of `round_id`.
+    - auditor_approval: let this auditor read the finished task of `round_id`.
     - first_audit: was this auditor's first result in the task of `round_id`.
     - readable_exclusion: said that this auditor has read an update that `round_id` excluded as unreadable.
     """

@@ -14,6 +14,7 @@ from fedvault.formats.governance import ApproveAuditors, KeyLoss
 from fedvault.formats.key_records import AuditorAccess, KeyConfirmationRecord
 from fedvault.formats.state import FinishedTask
 from fedvault.ledger.config_rows import find_config
+from fedvault.ledger.notable_changes import record_auditor_approval
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition, find_finished_task
 
@@ -91,7 +92,9 @@ def approve_auditors(transition: Transition, change: ApproveAuditors) -> None:
     if change.participants != tuple(config.weights):
         raise InvalidInputError(f"expected the participants of {change.task!r}: {', '.join(config.weights)}")
     for name in change.auditors:
-        transition.put_unique(0, f"reader/{change.task}/{_get_active_auditor(config, name).name}")
+        if not _is_approved(transition, change.task, _get_active_auditor(config, name)):
+            record_auditor_approval(transition.tables, name, change.task, transition.ledger_index)
+        transition.put_unique(0, f"reader/{change.task}/{name}")
 
 
 def _is_approved(transition: Transition, task: str, auditor: Auditor) -> bool:

@@ -61,6 +61,11 @@ def record_config_changes(tables: Tables, previous: Config, config: Config, ledg
         tables.put(_build_change_key(change), change)
 
 
+def record_auditor_approval(tables: Tables, name: str, task: str, ledger_index: int) -> None:
+    change = NotableChange("auditor_approval", name, ledger_index, build_round_id(task, 0))
+    tables.put(_build_change_key(change), change)
+
+
 def record_audit(tables: Tables, audit: Audit, ledger_index: int) -> None:
     change = NotableChange("first_audit", audit.member, ledger_index, audit.round_id)
     if tables.read_value(key := _build_change_key(change)) is None:

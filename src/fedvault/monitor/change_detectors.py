@@ -91,6 +91,7 @@ def detect_new_readers(observation: Observation) -> Iterator[Finding]:
     names = {name for _, name in iterate_new_readers(previous, config)}
     for change in observation.list_changes("reader", baseline.record_count):
         names |= {change.name} - list_task_readers(previous, split_round_id(change.round_id)[0])
+    names |= {item.name for item in observation.list_changes("auditor_approval", baseline.record_count)}
     names |= {item.name for item in config.auditors} - {item.name for item in previous.auditors}
     names |= _list_former_readers(config) - _list_former_readers(previous) - known
     names |= {item.member for item in config.former_readers if item not in previous.former_readers} - known

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from fedvault.formats.audits import READABLE_EXCLUSION_PREFIX
 from fedvault.formats.governance import (
     AddAuditor,
+    ApproveAuditors,
     CreateTask,
     SetAddress,
     SetAggregatorMachines,
@@ -43,6 +44,19 @@ def test_new_reader_is_reported_after_its_task_has_finished():
         assert readers and map_messages(situation, Condition.NEW_READER) == readers
         acknowledge_changes(situation)
         assert not map_messages(situation, Condition.NEW_READER)
+
+
+def test_auditor_that_is_approved_for_a_finished_task_is_reported():
+    situation, task = Situation(), "first"
+    situation.commit_changes(build_task_creation(situation.ledger.head, task))
+    participants = tuple(situation.config.for_task(task).weights)
+    situation.consortium.run_round(situation.ledger, task)
+    situation.commit_changes(SetTaskState(task, "finished"))
+    situation.commit_changes(AddAuditor(create_auditor("auditor-1")))
+    for expected in (["auditor-1"], []):
+        acknowledge_changes(situation)
+        situation.commit_changes(ApproveAuditors(task, ("auditor-0", "auditor-1"), participants))
+        assert list(map_messages(situation, Condition.NEW_READER)) == expected
 
 
 def test_moved_aggregator_machine_is_reported():

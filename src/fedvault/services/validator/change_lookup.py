@@ -5,7 +5,7 @@ from fedvault.formats.notable_changes import NotableChange
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.tables import Table, build_end_key, build_key
 
-# The table has at most four rows for each organization and task.
+# The table has at most five rows for each organization and task.
 _MAX_ROW_COUNT = 2**20
 
 
