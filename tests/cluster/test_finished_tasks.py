@@ -1,5 +1,6 @@
 """What remains possible after a task has finished: withdrawing its model, and sharing its keys."""
 
+import asyncio
 import shutil
 from contextlib import suppress
 from functools import partial
@@ -9,12 +10,14 @@ import pytest
 from fedvault import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.config import GROUPS, KeyId, WrappedSecret
-from fedvault.formats.key_records import SecretShare
+from fedvault.formats.key_records import KeyConfirmationRecord, SecretShare
 from fedvault.formats.model_requests import GetModelTable, ModelTable, ReadModelSlice
 from fedvault.formats.requests import GetStatus, ReadShard, Status
 from fedvault.formats.round_ids import build_round_id
+from fedvault.governance.key_history import confirm_own_keys
 from fedvault.home.directory import Home
 from fedvault.home.identity import create_auditor_home
+from fedvault.remote.ledger_client import LedgerClient
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.model_routes import ModelRoutes
 from tests.cluster.governance_support import (
@@ -87,6 +90,24 @@ def get_history_findings(cluster, home):
 def assert_replayed(cluster, auditor):
     for task in ("default", "private"):
         assert cluster.run_cli("audit", "replay", "--round", 1, "--task", task, home=auditor)["matches"]
+
+
+@pytest.mark.parametrize("key_name", ["client", "admin"])
+def test_key_confirmation_is_repeated_after_a_concurrent_rotation(cluster, monkeypatch, key_name):
+    """An error would end `keys sync --watch`."""
+    submit_record, sequences = LedgerClient.submit_record, []
+
+    async def submit_after_rotation(ledger, record, *arguments):
+        if isinstance(record, KeyConfirmationRecord):
+            sequences.append(record.confirmation.sequence)
+            if len(sequences) == 1:
+                await asyncio.to_thread(cluster.run_cli, "keys", "rotate", key_name, home=AUDITOR)
+        return await submit_record(ledger, record, *arguments)
+
+    monkeypatch.setattr(LedgerClient, "submit_record", submit_after_rotation)
+    client = cluster.get_client(AUDITOR)
+    assert client.run(confirm_own_keys(client.session), TIMEOUT)
+    assert sequences == [0, 1]
 
 
 def test_auditor_is_replaced_only_once_its_successor_opens_every_finished_task(cluster):

@@ -6,7 +6,7 @@ from itertools import product
 
 from fedvault.client.session import Session
 from fedvault.client.tasks import list_task_heads
-from fedvault.errors import FedvaultError, InvalidInputError
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats.config import GROUPS, Config, Group, GroupKey
 from fedvault.formats.encoding import Tag, encode
 from fedvault.formats.governance import MAX_CHANGE_COUNT, ApproveAuditors, Change
@@ -125,7 +125,13 @@ async def confirm_own_keys(session: Session) -> bool:
     confirmation = KeyConfirmation(home.name, entry.sequence, head.state.record_count)
     key = home.load_signing_key("client", entry.client_key)
     signature = key.sign(Tag.KEY_CONFIRMATION, session.genesis.consortium_id, confirmation)
-    await ledger.submit_record(KeyConfirmationRecord(confirmation, signature), _is_same_confirmation)
+    try:
+        await ledger.submit_record(KeyConfirmationRecord(confirmation, signature), _is_same_confirmation)
+    except RefusedError:
+        # The refusal came after a read barrier, so `ledger.head` has any edit that outdated the confirmation.
+        if get_organization(ledger.head.config, home.name) == entry:
+            raise
+        return await confirm_own_keys(session)
     return True
 
 
