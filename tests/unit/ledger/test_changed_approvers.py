@@ -196,6 +196,18 @@ def test_own_rotation_hides_no_key_replacement(scenario):
     assert_risk_required(scenario, risk, formats.SetParameters(update_readers="members"))
 
 
+def test_participants_approvals_admit_no_member_whose_keys_were_replaced_afterwards():
+    scenario, name = Scenario(), "member-03"
+    participants = [f"member-{index:02}" for index in range(4, 7)]
+    scenario.commit_changes(build_task_creation(scenario.ledger.head, "private", participants))
+    change = formats.SetParticipants("private", added=(TaskParticipant(name, 1),))
+    scenario.commit(proposal := scenario.create_proposal(change))
+    scenario.approve(proposal, 5, 6)
+    replace_key_as_validators(scenario, name, "decryption")
+    scenario.assert_refused(scenario.create_approval(proposal, "member-01"), InvalidInputError, "whoever")
+    assert name not in scenario.config.for_task("private").trainers
+
+
 @pytest.mark.parametrize("is_drafted_first", [False, True])
 def test_new_participant_has_no_key_that_the_validators_alone_set(is_drafted_first):
     scenario, names = Scenario(), [f"member-{index:02}" for index in range(3)]
