@@ -60,13 +60,16 @@ def _find_current_round(transition: Transition, revocation: Revocation) -> Round
 
 
 def _is_mark_annulled(transition: Transition, round_state: RoundState, revocation: Revocation) -> bool:
-    """Return whether the `revoked_index` in an ended round's row has been annulled through another round."""
+    """Return whether the `revoked_index` in an ended round's row has been annulled through another round.
+
+    Without history, an annulment clears no ended round's mark, so every mark that is not final counts.
+    """
     usage = transition.tables.get(_build_usage_key(revocation), FingerprintEntry)
     return (
         transition.config.version > 2
         and round_state.end_index is not None
         and not is_revocation_final(round_state, _get_update(round_state, revocation))
-        and not (usage and usage.is_revoked)
+        and not (transition.has_history and usage and usage.is_revoked)
     )
 
 

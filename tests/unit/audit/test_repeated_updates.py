@@ -13,6 +13,7 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import AnnulRevocation, RollBack
 from fedvault.formats.round_records import RevocationRecord
 from fedvault.ledger.retractions import get_annulment_prefix, iterate_revocations
+from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.bundles import AuditedConsortium
 from tests.support.consortium import get_key
 from tests.support.governance import commit_changes
@@ -97,6 +98,22 @@ def test_revocation_and_annulment_apply_to_both_rounds(
 
     index = consortium.revoke_in_round(revoked_round, get_annulment_prefix(annulment_index))
     assert [read_revoked_index(consortium, number) for number in (1, 2)] == [index, index]
+
+
+@pytest.mark.parametrize("round_numbers", [(1, 2), (2, 1)])
+def test_revocations_of_both_rounds_after_an_annulment_replay_without_history(tmp_path, round_numbers):
+    consortium = RepeatedUpdate()
+    consortium.finish_round()
+    consortium.revoke_in_round(2)
+    reason = get_annulment_prefix(consortium.annul_in_round(2))
+    for number in round_numbers:
+        consortium.revoke_in_round(number, reason)
+    with pytest.raises(DuplicateRecordError):
+        consortium.revoke_in_round(2, f"{reason} again")
+    consortium.submit(0)
+    consortium.finish_round()
+    report = verify_export(consortium.export_rounds(tmp_path / "bundle", 1, 3), consortium.genesis)
+    assert len(report.rounds) == 3
 
 
 def test_revocation_while_the_latest_round_is_open_is_final():
