@@ -5,7 +5,7 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import RefusedError
+from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.config import FormerReader
 from fedvault.formats.governance import (
@@ -13,6 +13,7 @@ from fedvault.formats.governance import (
     AddMember,
     ApproveAuditors,
     EditOrganization,
+    SetAggregators,
     SetKey,
     SetParameters,
     SetRoles,
@@ -152,3 +153,18 @@ def test_validators_alone_cannot_add_a_reader_of_removed_trainers_updates(prepar
     scenario.commit_changes(*changes)
     if not scenario.state.proposals and add_reader(scenario, approver_indexes):
         raise KnownIssueError("the auditor reads the earlier updates of trainers that did not approve it")
+
+
+@known_issue
+def test_new_aggregator_has_no_key_that_only_the_validators_saw_at_its_admission():
+    scenario = Scenario()
+    add_trainers(scenario, 6)
+    member = replace(create_member(13), validator=None, roles=("storage",))
+    scenario.commit_changes(AddMember(member))
+    assert member.name in scenario.config.members_by_name
+    change = SetAggregators(added=(member.name,), removed=scenario.config.aggregators[:1])
+    with suppress(InvalidInputError):
+        scenario.commit(proposal := scenario.create_proposal(change))
+        scenario.approve(proposal, *range(7, 13), *range(1, 5))
+    if member.name in scenario.config.aggregators:
+        raise KnownIssueError("the trainers approved the aggregator by name, without a key or a risk")
