@@ -12,4 +12,4 @@ upload for ever, and hide those without a fingerprint from an erasure ([1561](15
 
 **Test.** `test_shards_whose_moves_were_lost_return_from_the_trash`.
 
-**Cost and limits.** A start lists the trash. A file that has already left the trash does not return, so the runbook names the copy on the holder of the lost move.
+**Cost and limits.** A start lists the trash. A file that has already left the trash does not return, so the runbook restarts the nodes before then.
