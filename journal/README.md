@@ -712,3 +712,11 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1550](1550-a-second-flower-call-without-a-step.md) | A second Flower call without a step | Holds |
 | [1551](1551-a-base-weight-that-was-unfrozen-later.md) | A base weight that was unfrozen later | Holds |
 | [1560](1560-other-servers-prove-a-later-epoch.md) | A restored quorum saved an update, although reachable servers knew a later epoch | Holds |
+| [1610](1610-shards-of-lost-moves-stayed-in-the-trash.md) | Blobs were unreadable after a recovery had lost their shards' moves | Holds |
+| [1611](1611-erasures-that-release-0-2-recorded.md) | A node did not report the uploads that an erasure of release 0.2 had left | Holds |
+| [1612](1612-restore-overwrote-newer-keys.md) | The restore commands overwrote newer keys | Holds |
+| [1613](1613-no-alert-for-an-approved-auditor.md) | An auditor's approval for a finished task raised no `new_reader` | Holds |
+| [1614](1614-key-confirmation-during-a-rotation.md) | `keys sync --watch` exited if its confirmation raced a rotation | Holds |
+| [1615](1615-keys-of-an-approved-participant.md) | The validators replaced the keys of an approved future participant | Holds |
+| [1616](1616-annulled-mark-in-a-partial-row.md) | After an annulment, two revocations made audits call a correct block invalid | Holds |
+| [1617](1617-keys-that-only-the-validators-saw.md) | The participants approve by name a member whose keys only the validators saw | Holds |
