@@ -9,7 +9,7 @@ and every node failed on it forever, so that no saved update could be read after
 
 **Fix.** The check needs history. What validators accept is unchanged, and a node that had stopped continues.
 
-The other rules that read a table without history were read for the same mistake. Their partial rows equal the real ones or refuse less. One exception remains in theory: in an audit,
+The other rules that read a table without history were read for the same mistake. That reading missed a repeated revocation after an annulment, which a tester then found. Another case remains in theory: in an audit,
 the first use of a fingerprint can be a later one than on the ledger. A refusal would need two models of one task with equal fingerprints, and two rollbacks. That was not reproduced.
 
 **Test.** `test_replica_without_history_accepts_an_update_under_a_recorded_key_that_has_returned`. Both scripts of the tester pass.
