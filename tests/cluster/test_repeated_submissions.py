@@ -332,6 +332,9 @@ def test_earlier_update_that_is_lost_for_good_blocks_no_submission(cluster, near
         path.unlink()
     cluster.start(*holders[1:5])
     set_node_states(cluster, holders[:1], "lost")
+    # A sketch would answer before the client asks whether the update is lost.
+    for path in cluster.get_home(MEMBER).glob("training/*/sketch-*"):
+        path.unlink()
     update = cluster.create_update(MEMBER, 7, parent)
     assert cluster.get_client(MEMBER).submit_update(update, parent=parent, timeout=TIMEOUT).round_number == 3
 
