@@ -1,5 +1,6 @@
 """The chain of blocks: building, validating and committing them."""
 
+import sys
 from collections.abc import Iterable, Sequence
 from functools import partial
 from itertools import pairwise
@@ -24,7 +25,7 @@ from fedvault.ledger.group_keys import put_group_keys
 from fedvault.ledger.heads import ChainHead, create_head
 from fedvault.ledger.rules import apply_record
 from fedvault.ledger.store import LedgerStore
-from fedvault.ledger.tables import Table, Tables, build_key
+from fedvault.ledger.tables import Table, Tables, ValueReader, build_key
 from fedvault.ledger.transition import Transition
 from fedvault.ledger.upgrades import check_upgraded
 
@@ -54,6 +55,14 @@ def put_opening_rows(tables: Tables, head: ChainHead) -> None:
         put_group_keys(tables, *config.group_keys)
 
 
+def _read_value(snapshot: Snapshot | None, read_committed: ValueReader, key: bytes) -> bytes | None:
+    while snapshot is not None:
+        if value := snapshot.writes.get(key):
+            return value
+        snapshot = snapshot.parent
+    return read_committed(key)
+
+
 class Ledger:
     """The committed chain in `store`, and uncommitted snapshots on top of `head`.
 
@@ -63,7 +72,7 @@ class Ledger:
 
     def __init__(self, genesis: Genesis, store: LedgerStore) -> None:
         self.genesis, self.store = genesis, store
-        self.tables = Tables(store.read_value)
+        self.tables = Tables(store.read_value, partial(self._prefetch_values, None))
         checkpoint = decode(store.read_checkpoint() or self._store_genesis(), Checkpoint)
         block, state = self.read_block(checkpoint.height), checkpoint.state
         if self.read_block(0).header != proofs.create_genesis_header(genesis):
@@ -120,16 +129,15 @@ class Ledger:
             raise IntegrityError(f"the ledger database lacks history node {index} of level {level}")
         return node
 
-    def _read_value(self, snapshot: Snapshot | None, key: bytes) -> bytes | None:
-        while snapshot is not None:
-            if value := snapshot.writes.get(key):
-                return value
-            snapshot = snapshot.parent
-        return self.store.read_value(key)
+    def _prefetch_values(self, snapshot: Snapshot | None, prefix: bytes) -> ValueReader:
+        # UTF-8 text has no byte 0xff.
+        rows = dict(self.store.scan_values(prefix, prefix + b"\xff", sys.maxsize))
+        return partial(_read_value, snapshot, rows.get)
 
     def open_tables(self, snapshot: Snapshot) -> Tables:
         """Return the tables after `snapshot`, for one child block."""
-        return Tables(partial(self._read_value, snapshot))
+        read_value = partial(_read_value, snapshot, self.store.read_value)
+        return Tables(read_value, partial(self._prefetch_values, snapshot))
 
     def begin_transition(self, parent: Snapshot) -> Transition:
         return executor.begin_transition(self.genesis, parent, self.open_tables(parent))

@@ -33,9 +33,13 @@ def _iterate_uses(
     tables: Tables, config: Config, task: str, fingerprint: bytes
 ) -> Iterator[FingerprintEntry]:
     """Yield the task's first use, and each member's last one, which is all that version 2 has recorded."""
-    member_keys = (build_key(Table.FINGERPRINT, fingerprint, member.name) for member in config.members)
-    for key in (_build_use_key(fingerprint, task), *member_keys):
-        if (use := tables.get(key, FingerprintEntry)) and use.task == task:
+    if use := tables.get(_build_use_key(fingerprint, task), FingerprintEntry):
+        yield use
+    # With a database read for each member, a block of 200 updates outlasts any view timeout (journal/1581).
+    member_rows = Tables(tables.prefetch_values(build_key(Table.FINGERPRINT, fingerprint)))
+    for member in config.members:
+        use = member_rows.get(build_key(Table.FINGERPRINT, fingerprint, member.name), FingerprintEntry)
+        if use and use.task == task:
             yield use
 
 

@@ -2,12 +2,13 @@
 
 from collections.abc import Callable
 from enum import Enum, unique
-from typing import Self, TypeVar
+from typing import Self, TypeAlias, TypeVar
 
 from fedvault.formats.encoding import decode, encode
 from fedvault.formats.round_ids import TaskRound
 
 T = TypeVar("T")
+ValueReader: TypeAlias = Callable[[bytes], bytes | None]
 
 
 @unique
@@ -68,15 +69,25 @@ def build_end_key(table: Table) -> bytes:
 
 
 class Tables:
-    """Typed access to `read_value`, with the changes collected in `writes`."""
+    """Typed access to `read_value`, with the changes collected in `writes`.
 
-    def __init__(self, read_value: Callable[[bytes], bytes | None]) -> None:
-        self._read_value = read_value
+    `prefetch_values(prefix)` returns an equivalent of `read_value` for the keys that are `prefix` and a text.
+    """
+
+    def __init__(
+        self, read_value: ValueReader, prefetch_values: Callable[[bytes], ValueReader] | None = None
+    ) -> None:
+        self._read_value, self._prefetch_values = read_value, prefetch_values
         self.writes: dict[bytes, bytes] = {}
 
     def create_overlay(self) -> Self:
         """Return tables that read through these, and keep their own writes."""
-        return type(self)(self.read_value)
+        return type(self)(self.read_value, self.prefetch_values)
+
+    def prefetch_values(self, prefix: bytes) -> ValueReader:
+        """Return a reader of the keys that are `prefix` and a text. It is valid until the next commit."""
+        read_value = self._prefetch_values(prefix) if self._prefetch_values else self._read_value
+        return lambda key: self.writes.get(key) or read_value(key)
 
     def read_value(self, key: bytes) -> bytes | None:
         return self.writes.get(key) or self._read_value(key)
