@@ -1,6 +1,6 @@
 """A ledger store in memory."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right, insort
 from collections.abc import Iterator, Mapping, Sequence
 
 from fedvault.formats.blocks import Block, EpochProof
@@ -12,6 +12,7 @@ class MemoryStore:
 
     def __init__(self) -> None:
         self.values: dict[bytes, bytes] = {}
+        self._sorted_keys: list[bytes] = []
         self.blocks: list[Block] = []
         self.epoch_proofs: dict[int, EpochProof] = {}
         self.checkpoint: bytes | None = None
@@ -20,7 +21,8 @@ class MemoryStore:
         return self.values.get(key)
 
     def scan_values(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, bytes]]:
-        return sorted(item for item in self.values.items() if start <= item[0] < end)[:limit]
+        keys = self._sorted_keys[bisect_left(self._sorted_keys, start) : bisect_left(self._sorted_keys, end)]
+        return [(key, self.values[key]) for key in keys[:limit]]
 
     def read_blocks(self, first_height: int) -> Iterator[bytes]:
         return map(encode, self.blocks[first_height:])
@@ -42,6 +44,9 @@ class MemoryStore:
         checkpoint: bytes,
     ) -> None:
         self.blocks += blocks
+        for key in writes:
+            if key not in self.values:
+                insort(self._sorted_keys, key)
         self.values.update(writes)
         self.epoch_proofs.update({proof.commit.header.epoch: proof for proof in epoch_proofs})
         self.checkpoint = checkpoint
