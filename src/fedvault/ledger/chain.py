@@ -1,6 +1,5 @@
 """The chain of blocks: building, validating and committing them."""
 
-import sys
 from collections.abc import Iterable, Sequence
 from functools import partial
 from itertools import pairwise
@@ -28,6 +27,9 @@ from fedvault.ledger.store import LedgerStore
 from fedvault.ledger.tables import Table, Tables, ValueReader, build_key
 from fedvault.ledger.transition import Transition
 from fedvault.ledger.upgrades import check_upgraded
+
+# A prefetch must return every row. This is the largest limit that SQLite accepts.
+_MAX_SCAN_ROWS = 2**63 - 1
 
 
 class ConflictingChainError(IntegrityError):
@@ -131,7 +133,7 @@ class Ledger:
 
     def _prefetch_values(self, snapshot: Snapshot | None, prefix: bytes) -> ValueReader:
         # UTF-8 text has no byte 0xff.
-        rows = dict(self.store.scan_values(prefix, prefix + b"\xff", sys.maxsize))
+        rows = dict(self.store.scan_values(prefix, prefix + b"\xff", _MAX_SCAN_ROWS))
         return partial(_read_value, snapshot, rows.get)
 
     def open_tables(self, snapshot: Snapshot) -> Tables:
