@@ -720,3 +720,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1615](1615-keys-of-an-approved-participant.md) | The validators replaced the keys of an approved future participant | Holds |
 | [1616](1616-annulled-mark-in-a-partial-row.md) | After an annulment, two revocations made audits call a correct block invalid | Holds |
 | [1617](1617-keys-that-only-the-validators-saw.md) | The participants approve by name a member whose keys only the validators saw | Holds |
+| [1580](1580-a-test-that-never-asked-the-holders.md) | A test that never asked the holders | Holds |
+| [1581](1581-a-block-that-outlasted-every-view.md) | A block that outlasted every view | Holds |
