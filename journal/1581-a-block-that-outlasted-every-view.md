@@ -13,9 +13,9 @@ The machines' samples show it: during the stall one machine after another used a
 **Fix.** One scan fetches the committed rows of a fingerprint. The same lookups then run against it and the uncommitted writes, so the rule and its messages are unchanged. So is the consensus code.
 No other rule reads a row for each member and update.
 
-| On one machine, one run each | Before | After |
+| On one shared machine, one run each | Before | After |
 | --- | --- | --- |
-| 4 validator processes commit 200 simultaneous updates | 68 s | 0.9 s |
+| 4 validator processes commit 200 simultaneous updates | 68 s | 0.9 s, and 3.0 s in a second run |
 | The same with 300 | 58 s | 1.6 s |
 | CPU time to build a block in SQLite: 200 members, round 1 | 8.3 s | 0.7 s |
 | The same, round 2 | 2.1 s | 0.2 s |
