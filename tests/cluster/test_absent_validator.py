@@ -1,10 +1,20 @@
 """A recovery without the only validator that has the latest blocks."""
 
+import pytest
+
 from fedvault.services.storage.shard_files import HEADER_BYTES
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
-from tests.support.storage import list_shard_files, read_fingerprints, set_node_states
+from tests.support.storage import (
+    get_shard_root,
+    list_shard_copies,
+    list_shard_files,
+    locate_shards,
+    read_fingerprints,
+    set_node_states,
+    wait_for_full_redundancy,
+)
 
 WIPED, LAGGING, ABSENT = (
     ("member-00-validator", "member-01-validator"),
@@ -96,11 +106,21 @@ def test_erasure_of_another_update_keeps_the_lost_rounds_shards_without_fingerpr
     assert all(path.exists() for paths in shards.values() for path in paths)
 
 
-def test_shards_whose_moves_were_lost_return_from_the_trash(create_cluster):
+@pytest.mark.parametrize("is_corrupt", [False, True])
+def test_shards_whose_moves_were_lost_return_from_the_trash(create_cluster, is_corrupt):
     cluster = create_cluster(storage={"data_shards": 2, "parity_shards": 2})
     cluster.run_round()
     expected, nodes = read_fingerprints(cluster, [1]), cluster.list_names("storage")
     wait_for_round(cluster, LAGGING, 2)
+    holder = max(nodes, key=lambda name: len(list_shard_files(cluster, name)))
+    paths = [
+        path
+        for member in cluster.genesis.config.trainers
+        if holder in locate_shards(cluster, 1, member)
+        for path in list_shard_copies(cluster, get_shard_root(cluster, 1, member), [holder])
+    ]
+    contents = {path: path.read_bytes()[HEADER_BYTES:] for path in paths}
+    assert contents
     cluster.kill(LAGGING)
     for suffix in ("-0", "-1"):
         drained = [name for name in nodes if name.endswith(suffix)]
@@ -109,8 +129,13 @@ def test_shards_whose_moves_were_lost_return_from_the_trash(create_cluster):
             wait_until(lambda name=name: not list_shard_files(cluster, name))
         set_node_states(cluster, drained, "active")
     recover_from_lagging_validator(cluster)
+    for path in list_shard_files(cluster, holder, "trash") if is_corrupt else ():
+        content = path.read_bytes()
+        path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
     cluster.delete_from_home("auditor-0", "cache")
     for name in nodes:
         (cluster.get_data_directory(name) / "head").unlink(missing_ok=True)
     cluster.start(*nodes)
+    wait_for_full_redundancy(cluster)
+    assert {path: path.read_bytes()[HEADER_BYTES:] for path in contents} == contents
     assert read_fingerprints(cluster, [1]) == expected

@@ -94,13 +94,15 @@ async def _void_earlier_receipts(options: ServiceOptions, node: NodeContext) -> 
 
 
 async def _restore_assigned_trash(node: NodeContext) -> None:
-    """If the validators have lost a shard's move, the ledger assigns the former holder's file again."""
+    """If the validators have lost a shard's move, the ledger assigns the former holder's file again.
+
+    The file may be corrupt, so it stays marked as damaged until it is verified or rebuilt. Reads serve it.
+    """
     trash_keys, position = await asyncio.to_thread(node.files.list_trash_keys), FIRST_POSITION
     while trash_keys and (page := node.database.list_damaged_assignments(position)):
-        positions = {item.key: item.position for item in page}
-        for key in await asyncio.to_thread(node.files.restore_trash, trash_keys.intersection(positions)):
+        keys = trash_keys.intersection(item.key for item in page)
+        for key in await asyncio.to_thread(node.files.restore_trash, keys):
             logger.warning("restored %s from the trash, because it is assigned to this node", key.file_name)
-            node.replica.set_damaged(positions[key], key, False)
         position = page[-1].position
 
 
