@@ -10,10 +10,10 @@ import pytest
 PAGE = (Path(__file__).parents[2] / "docs" / "security.md").read_text()
 
 
-@pytest.mark.parametrize("has_surviving_keys", [False, True])
+@pytest.mark.parametrize("surviving_keys", [None, "older", "newer"])
 @pytest.mark.parametrize("has_external_keys", [False, True])
 def test_documented_backup_restores_the_keys_and_no_outdated_file(
-    tmp_path, has_external_keys, has_surviving_keys
+    tmp_path, has_external_keys, surviving_keys
 ):
     home = tmp_path / "machine" / "home"
     key_directory = home.parent / "secrets" if has_external_keys else home / "keys"
@@ -33,10 +33,12 @@ def test_documented_backup_restores_the_keys_and_no_outdated_file(
     key_directory.chmod(0o700)
     run_commands("## Backups")
     shutil.rmtree(home.parent)
-    secrets = "rotated after the backup" if has_surviving_keys else ""
-    if has_surviving_keys:
+    secrets = "newer" if surviving_keys == "newer" else ""
+    if surviving_keys:
         key_directory.mkdir(mode=0o700, parents=True)
-        (key_directory / "decryption.key").write_text(secrets)
+        (key_directory / "decryption.key").write_text(surviving_keys)
+    if surviving_keys == "older":
+        os.utime(key_directory / "decryption.key", (0, 0))
     run_commands("### Restoring a home")
     assert (key_directory / "decryption.key").read_text() == secrets
     assert {path for path in home.parent.rglob("*") if path.is_file()} == expected
