@@ -8,6 +8,7 @@ from functools import partial
 import pytest
 
 from fedvault import RefusedError
+from fedvault.audit.online.watch import Finding, sign_result
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.config import GROUPS, KeyId, WrappedSecret
 from fedvault.formats.key_records import KeyConfirmationRecord, SecretShare
@@ -108,6 +109,23 @@ def test_key_confirmation_is_repeated_after_a_concurrent_rotation(cluster, monke
     client = cluster.get_client(AUDITOR)
     assert client.run(confirm_own_keys(client.session), TIMEOUT)
     assert sequences == [0, 1]
+
+
+def test_audit_result_is_signed_again_after_a_concurrent_rotation(cluster, monkeypatch):
+    """An error would end `audit watch`."""
+    cluster.run_round()
+    submit_record, signatures = LedgerClient.submit_record, []
+
+    async def submit_after_rotation(ledger, record, *arguments):
+        signatures.append(record.signature)
+        if len(signatures) == 1:
+            await asyncio.to_thread(cluster.run_cli, "keys", "rotate", "client", home=AUDITOR)
+        return await submit_record(ledger, record, *arguments)
+
+    monkeypatch.setattr(LedgerClient, "submit_record", submit_after_rotation)
+    client = cluster.get_client(AUDITOR)
+    audit = client.run(sign_result(client.session, "default", 1, Finding("confirmed", "")), TIMEOUT)
+    assert (audit.result, len(set(signatures))) == ("confirmed", 2)
 
 
 def test_auditor_is_replaced_only_once_its_successor_opens_every_finished_task(cluster):

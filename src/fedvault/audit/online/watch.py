@@ -109,11 +109,18 @@ def _get_own_key(session: Session, head: Head) -> bytes:
 
 async def sign_result(session: Session, task: str, round_number: int, finding: Finding) -> results.Audit:
     """Return the auditor's result that is in force once `finding` has been submitted."""
-    key = session.home.load_signing_key("client", _get_own_key(session, await session.ledger.read_barrier()))
+    public_key = _get_own_key(session, await session.ledger.read_barrier())
+    key = session.home.load_signing_key("client", public_key)
     detail = shorten_text(finding.detail, MAX_DETAIL_BYTES)
     audit = Audit(build_round_id(task, round_number), session.home.name, finding.result, detail)
     record = AuditRecord(audit, key.sign(Tag.AUDIT, session.genesis.consortium_id, audit))
-    proof = await session.ledger.submit_record(record, _is_superseded)
+    try:
+        proof = await session.ledger.submit_record(record, _is_superseded)
+    except RefusedError:
+        # The refusal came after a read barrier, so the head has any rotation that outdated the signature.
+        if _get_own_key(session, session.ledger.head) == public_key:
+            raise
+        return await sign_result(session, task, round_number, finding)
     assert isinstance(proof.record, AuditRecord)
     return results.Audit.from_entry(AuditEntry(proof.record.audit, proof.ledger_index))
 
