@@ -722,3 +722,6 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1617](1617-keys-that-only-the-validators-saw.md) | The participants approve by name a member whose keys only the validators saw | Holds |
 | [1580](1580-a-test-that-never-asked-the-holders.md) | A test that never asked the holders | Holds |
 | [1581](1581-a-block-that-outlasted-every-view.md) | A block that outlasted every view | Holds |
+| [1601](1601-a-corrupt-file-from-the-trash.md) | A corrupt file from the trash counted as intact | Holds |
+| [1602](1602-a-restore-kept-older-keys.md) | A restore kept keys that were older than the backup | Holds |
+| [1603](1603-audit-watch-and-a-key-rotation.md) | `audit watch` exited during a rotation of its key | Holds |
