@@ -139,14 +139,16 @@ def test_node_refuses_an_upload_with_an_erased_fingerprint(tmp_path):
         authorize_upload(scenario.fingerprints[0])
 
 
-def test_erasure_deletes_an_upload_of_version_2_only_if_the_database_records_it(tmp_path):
+@pytest.mark.parametrize("is_collected", [False, True])
+def test_erasure_deletes_an_upload_of_version_2_only_if_the_database_records_it(tmp_path, is_collected):
     """Such a file has no fingerprint, and one without a sender may be of a saved update in a lost block."""
     scenario = UncertifiedUploads(tmp_path)
     recorded, found = (scenario.write_shard(3, SENDER, variant) for variant in range(2))
     node = scenario.erase_update()
     for key, sender in ((recorded, SENDER), (found, None)):
         node.database.add_unassigned(key, 1, sender, 0)
-    asyncio.run(Collector(node).collect_garbage())
+    if is_collected:
+        asyncio.run(Collector(node).collect_garbage())
     erase_uploads(UploadEraser(node))
     assert scenario.files.get_size(recorded) is None and not scenario.files.list_trash_keys()
     assert scenario.files.get_size(found)
