@@ -4,12 +4,13 @@ import asyncio
 import math
 import time
 from collections import OrderedDict
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from contextlib import asynccontextmanager, suppress
+from copy import copy
 from itertools import islice
 from typing import Any, Protocol, TypeVar, overload
 
-from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.encoding import Buffer, decode_typed
 from fedvault.formats.signatures import SigningKey
 from fedvault.network import frames
@@ -22,7 +23,7 @@ from fedvault.network.client_connection import (
     create_timeout_error,
 )
 from fedvault.network.data_connections import DataConnectionLimit
-from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
+from fedvault.network.limits import DEFAULT_LIMITS, MAX_MESSAGE_BYTES, Limits, fit_to_descriptor_limit
 from fedvault.network.resolver import Resolver
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 from fedvault.network.turns import TurnQueue
@@ -72,6 +73,21 @@ class ConnectionPool:
     @property
     def signing_key(self) -> SigningKey:
         return self._key
+
+    @asynccontextmanager
+    async def open_temporary_pool(self) -> AsyncIterator["ConnectionPool"]:
+        """Yield a pool that shares all but its connections with this one. They end with the block."""
+        pool = copy(self)
+        pool._peers = OrderedDict()
+        try:
+            yield pool
+        finally:
+            await pool.close()
+
+    def has_connection(self, endpoint: EndpointLike) -> bool:
+        """Return whether a connection to `endpoint` is established or being opened."""
+        peer = self._peers.get((endpoint.address, endpoint.public_key))
+        return bool(peer and peer.connection)
 
     def get_peer(self, endpoint: EndpointLike) -> Peer:
         """Return the pool's entry for `endpoint`, which has its connection, if there is one."""
@@ -139,6 +155,7 @@ class ConnectionPool:
         timeout: float | None = None,
         min_byte_rate: float = math.inf,
         min_message_rate: float = math.inf,
+        max_reply_bytes: int = MAX_MESSAGE_BYTES,
         on_sent: Callable[[], object] | None = None,
     ) -> T: ...
 
@@ -154,6 +171,7 @@ class ConnectionPool:
         timeout: float | None = None,
         min_byte_rate: float = math.inf,
         min_message_rate: float = math.inf,
+        max_reply_bytes: int = MAX_MESSAGE_BYTES,
         on_sent: Callable[[], object] | None = None,
     ) -> Any: ...
 
@@ -168,6 +186,7 @@ class ConnectionPool:
         timeout: float | None = None,
         min_byte_rate: float = math.inf,
         min_message_rate: float = math.inf,
+        max_reply_bytes: int = MAX_MESSAGE_BYTES,
         on_sent: Callable[[], object] | None = None,
     ) -> Any:
         """Send `request` and `body`, and return the reply, whose body must exactly fill `into`.
@@ -180,6 +199,8 @@ class ConnectionPool:
         The `timeout` starts again if the server's bodies, which share one queue, have advanced at
         `min_byte_rate` during it. They also delay a reply without a body. It also starts again if a message
         of the server is incomplete, and the connection has received `min_message_rate` bytes per second.
+
+        A reply above `max_reply_bytes`, without its body, is not decoded, and raises IntegrityError.
         """
         payload = frames.encode_message(request)
         deadline = None if timeout is None else asyncio.get_running_loop().time() + timeout
@@ -199,6 +220,8 @@ class ConnectionPool:
                     raise
                 # The preferred key's refusal has the cause. The last key may only be an old one.
                 raise RefusedError(f"{first_refusal}, which is refused too: {error}") from error
+        if len(reply) > max_reply_bytes:
+            raise IntegrityError(f"{endpoint.address}: reply has {len(reply)} bytes, over {max_reply_bytes=}")
         try:
             return decode_typed(reply, response_type)
         except InvalidInputError as error:
