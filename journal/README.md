@@ -725,3 +725,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1601](1601-a-corrupt-file-from-the-trash.md) | A corrupt file from the trash counted as intact | Holds |
 | [1602](1602-a-restore-kept-older-keys.md) | A restore kept keys that were older than the backup | Holds |
 | [1603](1603-audit-watch-and-a-key-rotation.md) | `audit watch` exited during a rotation of its key | Holds |
+| [1670](1670-oversized-epoch-proofs.md) | Oversized epoch proofs delayed every submission | Holds |
+| [1671](1671-epoch-queries-took-the-tunnels.md) | The queries for a later epoch took the connections that a submission needs | Holds |
