@@ -5,14 +5,20 @@ from unittest import mock
 import pytest
 
 pytest.importorskip("flwr")
+pytest.importorskip("peft")
 
 import numpy as np
+import torch
 from flwr.client import NumPyClient
 
 from fedvault import InvalidInputError
+from fedvault.adapters.peft_models import get_adapter_parameters, load_adapter_tensors
 from fedvault.integrations.flower import run_flower_client
 from fedvault.integrations.participant import Participant
 from tests.cluster.harness import TIMEOUT
+from tests.integrations import training
+from tests.integrations.tasks import MEMBER
+from tests.integrations.trainers import copy_adapter
 
 
 @pytest.fixture(scope="module")
@@ -62,3 +68,26 @@ def test_correct_client_that_uses_all_of_its_time_is_accepted(create_task, min_s
     client = TimedClient(min_seconds, keeps_weights=False)
     client.run_rounds(create_task(last_round=3))
     assert client.calls == [(1, 640), *((2, seconds) for seconds in expected), (3, 640)]
+
+
+def test_checked_client_whose_second_call_runs_no_model_is_accepted(create_task):
+    task, model, limits = create_task(last_round=2), training.load_tiny_model(), []
+    names = list(copy_adapter(model, task.spec))
+
+    class HandwrittenClient(NumPyClient):
+        def fit(self, parameters, config):
+            limits.append(config["max-seconds"])
+            load_adapter_tensors(model, dict(zip(names, parameters, strict=True)))
+            if config["max-seconds"] >= 100:
+                model(input_ids=torch.arange(8)[None])
+                for parameter in get_adapter_parameters(model):
+                    parameter.detach().add_(0.2)
+            return list(copy_adapter(model, task.spec).values()), 1, {}
+
+    with (
+        task.run_responding_peers(),
+        mock.patch.object(Participant, "read_training_seconds", side_effect=[640.0, 640.0, 0.0]),
+    ):
+        run_flower_client(HandwrittenClient(), task.home, tensor_names=names, task=task.name, timeout=TIMEOUT)
+    assert limits == [640, 640, 20, 640]
+    assert len(task.get_models(MEMBER)) == 3

@@ -42,6 +42,10 @@ _MIN_CHECK_TIME_FRACTION = 1 / 32
 _logger = logging.getLogger(__name__)
 
 
+class _UnobservedModelError(InvalidInputError):
+    """A training call in which no PeftModel ran."""
+
+
 def _flatten_table(table: Mapping[str, Any], prefix: str = "") -> dict[str, Any]:
     flattened: dict[str, Any] = {}
     for key, value in table.items():
@@ -179,7 +183,7 @@ class _FlowerMember:
             )
             try:
                 check_dependence(partial(self._call_train, check_config), start, update)
-            except UnchangedUpdateError:
+            except (UnchangedUpdateError, _UnobservedModelError):
                 _logger.warning(
                     "round %d: that call trained nothing, so it is repeated in full", model.next_round
                 )
@@ -217,7 +221,7 @@ class _FlowerMember:
         if observer and observer.check_update(update):
             return observer.remove_load_rounding(update)
         if not self._allow_unchecked_model:
-            raise InvalidInputError(
+            raise _UnobservedModelError(
                 "the Flower client trained no PeftModel on the calling thread, so its model cannot be "
                 "checked. Pass allow_unchecked_model=True if it uses the task's base model and "
                 "LoraConfig, and loads and returns every array in the order of tensor_names"
