@@ -8,6 +8,7 @@ import numpy as np
 import torch
 from safetensors.numpy import load_file, save_file
 
+from fedvault.adapters.peft_models import get_adapter_parameters
 from fedvault.integrations.deadlines import Deadline
 from tests.integrations import training
 from tests.integrations.tasks import MEMBER
@@ -208,13 +209,17 @@ def test_resume_that_restores_no_adapter_trains_from_the_parent(create_task, tmp
     assert_equal_tensors(recorder.adapters[0], task.get_models(MEMBER)[0].tensors)
 
 
+def get_jit_manager(trainer):
+    callbacks = trainer.callback_handler.callbacks
+    (manager,) = [item.jit_manager for item in callbacks if hasattr(item, "jit_manager")]
+    return manager
+
+
 @pytest.mark.parametrize("completed_step_count", [0, 1, 3])
 def test_preempted_trainer_submits_its_round_after_the_resume(create_task, tmp_path, completed_step_count):
     task = create_task(steps=4, last_round=1)
     preempted, _ = create_trainer(task, tmp_path, enable_jit_checkpoint=True)
-    (manager,) = [
-        item.jit_manager for item in preempted.callback_handler.callbacks if hasattr(item, "jit_manager")
-    ]
+    manager = get_jit_manager(preempted)
     preempted.add_callback(StepActions({completed_step_count: manager._enable_checkpoint}))
     with task.run_responding_peers():
         preempted.train()
@@ -223,3 +228,23 @@ def test_preempted_trainer_submits_its_round_after_the_resume(create_task, tmp_p
         resumed, recorder = create_trainer(task, tmp_path)
         resumed.train(resume_from_checkpoint=True)
     assert (len(task.get_models(MEMBER)), len(recorder.adapters)) == (2, 4 - completed_step_count)
+
+
+def test_resume_keeps_a_checkpoint_from_after_a_layerwise_optimizers_backward_pass(create_task, tmp_path):
+    task = create_task(steps=4, last_round=1)
+    preempted, _ = create_trainer(task, tmp_path, enable_jit_checkpoint=True)
+
+    def step_parameter(parameter):
+        parameter.detach().sub_(0.01 * parameter.grad.sign())
+        if preempted.state.global_step == 2:
+            get_jit_manager(preempted)._enable_checkpoint()
+
+    for parameter in get_adapter_parameters(preempted.model):
+        parameter.register_post_accumulate_grad_hook(step_parameter)
+    with task.run_responding_peers():
+        preempted.train()
+        resumed, recorder = create_trainer(task, tmp_path)
+        resumed.train(resume_from_checkpoint=True)
+    expected = load_file(tmp_path / "checkpoint-2" / "adapter_model.safetensors")
+    assert_equal_tensors(recorder.adapters[0], expected)
+    assert (len(task.get_models(MEMBER)), len(recorder.adapters)) == (2, 2)

@@ -161,6 +161,10 @@ class LocalRound:
         self.progress.step_count += 1
         if self.progress.step_count <= optimizers.COPY_SEARCH_STEP_COUNT:
             self._find_weight_copies()
+        self.record_sample()
+
+    def record_sample(self) -> None:
+        """Take the adapter's current values as the optimizer's result."""
         self._sample = sample_elements(self._parameters)
 
     def prepare_update(self) -> None:
