@@ -104,7 +104,16 @@ def test_two_liars_exclude_no_input_after_a_restart_of_the_store(shared_cluster)
 
 def test_round_ends_while_every_holder_of_the_parent_is_down(create_cluster):
     """The aggregators have computed the parent, so they have its slices and its hash table."""
-    cluster = create_cluster(storage={"data_shards": 2, "parity_shards": 1})
+    check_round_without_parent_holders(create_cluster(storage={"data_shards": 2, "parity_shards": 1}))
+
+
+def test_round_of_disjoint_committees_ends_while_every_holder_of_the_parent_is_down(create_cluster, tmp_path):
+    members = [{"name": f"member-{index:02}", "aggregator_machines": 2} for index in range(4)]
+    storage, layout = {"data_shards": 2, "parity_shards": 1}, write_sliced_layout(tmp_path, 4)
+    check_round_without_parent_holders(create_cluster(members, storage=storage, layout=layout))
+
+
+def check_round_without_parent_holders(cluster):
     parent = cluster.run_round()
     cluster.kill(*locate_shards(cluster, 1))
     for member in cluster.members:

@@ -21,8 +21,10 @@ from fedvault.shards.hashes import VerifiedTable
 _read_ids = count()
 
 
-def find_peers(view: RoundView, slices: range) -> Peers:
-    machines = view.list_peers(slices.start)
+def find_peers(view: RoundView, slices: range, *other_slice_indexes: int) -> Peers:
+    """Return the other machines of the committees of `slices` and of `other_slice_indexes`."""
+    indexes = (slices.start, *other_slice_indexes)
+    machines = dict.fromkeys(machine for index in indexes for machine in view.list_peers(index))
     return Peers(view.round.round_id, tuple(machine.get_endpoint(view.config) for machine in machines))
 
 

@@ -119,7 +119,8 @@ class ParentLoader:
             await self._read_slices(slices, None)
         except (IntegrityError, UnavailableError):
             with suppress(IntegrityError, UnavailableError):
-                return await self._read_slices(slices, find_peers(view, slices))
+                # Only the first committee, that of slice 0, has kept the model's hash table.
+                return await self._read_slices(slices, find_peers(view, slices, 0))
             raise
 
     async def load_slices(self, slices: range, view: RoundView) -> None:
