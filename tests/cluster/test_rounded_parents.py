@@ -1,10 +1,13 @@
 """An adapter that was only loaded and saved in 16 bits is untrained."""
 
+import numpy as np
 import pytest
 
 from fedvault import InvalidInputError
 from fedvault.adapters.payload import get_dtype
 from fedvault.adapters.reader import build_payload
+from fedvault.client.parents import check_rounded_parent
+from fedvault.integrations.updates import check_changed
 from tests.cluster.harness import TIMEOUT
 
 MEMBER = "member-00"
@@ -23,3 +26,13 @@ def test_parent_that_was_rounded_to_16_bits_is_refused_in_a_float32_task(cluster
     trained = round_values(cluster.create_update(MEMBER, 2, parent), "bfloat16")
     client.submit_update(trained, parent=parent.tensors, timeout=TIMEOUT)
     assert client.get_update(2, MEMBER, timeout=TIMEOUT).payload == build_payload(trained, parent.spec)
+
+
+def test_rounding_raises_no_floating_point_error(cluster):
+    parent, client = cluster.run_round(), cluster.get_client(MEMBER)
+    small = {name: np.full_like(values, 1e-9) for name, values in parent.tensors.items()}
+    ones = {name: np.ones_like(values) for name, values in parent.tensors.items()}
+    with np.errstate(all="raise"):
+        check_changed(ones, small)
+        check_rounded_parent(parent.spec, build_payload(ones, parent.spec), small)
+        client.submit_update(small, parent=parent, timeout=TIMEOUT)

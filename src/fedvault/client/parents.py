@@ -93,7 +93,7 @@ def list_16_bit_dtypes(spec: AdapterSpec, payload: memoryview) -> list[str]:
     if spec.dtype != "float32":
         return [spec.dtype]
     arrays = PayloadLayout(spec).get_tensors(payload).values()
-    with np.errstate(over="ignore"):
+    with np.errstate(all="ignore"):
         is_exact = {
             "float16": all((values.astype("<f2") == values).all() for values in arrays),
             # The mask avoids the slow import of that dtype.
@@ -104,15 +104,19 @@ def list_16_bit_dtypes(spec: AdapterSpec, payload: memoryview) -> list[str]:
 
 def check_rounded_parent(spec: AdapterSpec, payload: memoryview, parent: Mapping[str, "Array"]) -> None:
     """Raise InvalidInputError if `payload` has the values of `parent`, rounded to 16 bits."""
+    import numpy as np
+
     from fedvault.adapters.payload import PayloadLayout, get_dtype
 
     tensors = PayloadLayout(spec).get_tensors(payload)
     for dtype in list_16_bit_dtypes(spec, payload):
-        if all(
-            name in parent
-            and values.tobytes() == parent[name].astype(get_dtype(dtype)).astype(values.dtype).tobytes()
-            for name, values in tensors.items()
-        ):
+        with np.errstate(all="ignore"):
+            is_equal = all(
+                name in parent
+                and values.tobytes() == parent[name].astype(get_dtype(dtype)).astype(values.dtype).tobytes()
+                for name, values in tensors.items()
+            )
+        if is_equal:
             raise InvalidInputError(f"the adapter equals its parent in {dtype}, {_UNTRAINED_ADVICE}")
 
 

@@ -32,7 +32,7 @@ def check_changed(update: Tensors, parent: Tensors) -> None:
         rounded = (parent[name].astype(get_dtype(dtype)) for dtype in ("float32", "float16", "bfloat16"))
         return any(np.array_equal(values, candidate.astype(np.float32)) for candidate in rounded)
 
-    with np.errstate(over="ignore"):
+    with np.errstate(all="ignore"):
         if all(map(is_unchanged, update)):
             raise UnchangedUpdateError(
                 "the update equals the global model that it starts from, expected the tensors after training"
