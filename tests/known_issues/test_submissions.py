@@ -17,7 +17,7 @@ from tests.support.consortium import Consortium
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.governance import create_key_rotation
 from tests.support.interrupted_submissions import CrashError, submit_until_reserved
-from tests.support.storage import delete_round_shards
+from tests.support.storage import delete_round_shards, locate_shards
 from tests.unit.ledger.support import get_outcome
 
 MEMBER = "member-00"
@@ -199,3 +199,18 @@ def test_requests_under_a_21st_submit_key_of_a_round_stay_evidence():
     consortium.commit(ledger, create_key_rotation(consortium, ledger.head, MEMBER, "submit"))
     if get_outcome(ledger, record) != "valid":
         raise KnownIssueError("the requests are no evidence once their key is replaced")
+
+
+@known_issue
+def test_16_bit_update_is_saved_by_round_number_while_the_parents_holders_are_down(create_cluster):
+    cluster = create_cluster(storage={"data_shards": 2, "parity_shards": 1})
+    parent = cluster.run_round()
+    cluster.kill(*locate_shards(cluster, 1))
+    update = {
+        name: values.astype("float16") for name, values in cluster.create_update(MEMBER, 2, parent).items()
+    }
+    try:
+        cluster.get_client(MEMBER).submit_update(update, 2, timeout=10)
+    except UnavailableError as error:
+        cluster.get_client(MEMBER).submit_update(update, parent=parent, timeout=TIMEOUT)
+        raise KnownIssueError("the submission waits for the parent") from error
