@@ -727,3 +727,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1603](1603-audit-watch-and-a-key-rotation.md) | `audit watch` exited during a rotation of its key | Holds |
 | [1670](1670-oversized-epoch-proofs.md) | Oversized epoch proofs delayed every submission | Holds |
 | [1671](1671-epoch-queries-took-the-tunnels.md) | The queries for a later epoch took the connections that a submission needs | Holds |
+| [1650](1650-a-second-flower-call-that-ran-no-model.md) | A second Flower call that ran no model | Holds |
+| [1651](1651-a-preempted-layer-wise-optimizer.md) | A preempted layer-wise optimizer | Holds |
+| [1652](1652-parent-table-in-disjoint-committees.md) | The parent's hash table in disjoint committees | Holds |
+| [1653](1653-floating-point-errors-in-the-rounding-checks.md) | Floating-point errors in the rounding checks | Holds |
+| [1654](1654-a-16-bit-update-waits-for-its-parent.md) | A 16-bit update waits for its parent | Holds |
