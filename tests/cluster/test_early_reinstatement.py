@@ -53,6 +53,11 @@ def delay_reinstatement(trigger_path):
             await original(controller, change)
 
 
+def report_full_disk_until(trigger_path):
+    get_usage = DiskQuota.get_usage
+    DiskQuota.get_usage = lambda quota: get_usage(quota) if Path(trigger_path).exists() else (0, 0)
+
+
 def delay_full_node(trigger_path):
     report_full_disk()
     delay_reinstatement(trigger_path)
@@ -93,3 +98,30 @@ def test_submission_waits_only_for_a_reinstatement_that_gives_room(create_cluste
     with mock.patch.object(submission, "REINSTATEMENT_TIMEOUT_SECONDS", 0.0):
         check_refusal(1)
     assert submit_update(trigger_path.touch).round_number == 2
+
+
+def test_waiting_submission_uses_room_that_appears_without_a_reinstatement(
+    create_cluster, tmp_path, monkeypatch
+):
+    """The declared nodes never return, and the wait for them never times out."""
+    cluster = create_cluster(4, storage={"lost_after_seconds": 8})
+    parent, set_stage = cluster.run_round(), submission.set_stage
+    declared, full = (
+        cluster.list_names("storage", "member-03"),
+        cluster.list_names("storage", "member-01")[:1],
+    )
+    cluster.stop(*declared)
+    wait_until(lambda: all(read_nodes(cluster)[name].state == "lost" for name in declared), interval=0.2)
+    start_faulty(cluster, report_full_disk_until, full, trigger_path := tmp_path / "trigger")
+    start_faulty(cluster, delay_reinstatement, declared, tmp_path / "absent")
+
+    def free_disk_during_wait(description, *arguments):
+        set_stage(description, *arguments)
+        if description.startswith(WAITING_STAGE):
+            trigger_path.touch()
+
+    monkeypatch.setattr(submission, "set_stage", free_disk_during_wait)
+    monkeypatch.setattr(submission, "REINSTATEMENT_TIMEOUT_SECONDS", 10 * TIMEOUT)
+    update = cluster.create_update(MEMBER, 2, parent)
+    assert cluster.get_client(MEMBER).submit_update(update, parent=parent, timeout=TIMEOUT).round_number == 2
+    assert trigger_path.exists()

@@ -65,6 +65,8 @@ from fedvault.shards.errors import InvalidBlobError
 UPLOAD_RETRY_SECONDS = 0.5
 # A node requests its early reinstatement within a probe interval. One that lies may never request it.
 REINSTATEMENT_TIMEOUT_SECONDS = 2 * MAX_PROBE_INTERVAL_SECONDS
+# Meanwhile, a disk may be freed or the round may close.
+FULL_STORE_RETRY_SECONDS = 5.0
 
 
 def _find_key_error(session: Session, head: Head) -> FedvaultError | None:
@@ -329,7 +331,7 @@ class Submission:
         self._reinstatement_deadline = deadline
         # The CONFIRM step that follows reports a refusal.
         with suppress(RefusedError):
-            await wait_at_most(wait_for_node_change(), deadline - loop.time())
+            await wait_at_most(wait_for_node_change(), min(FULL_STORE_RETRY_SECONDS, deadline - loop.time()))
         return True
 
     async def _certify_update(self) -> RecordProof | None:
