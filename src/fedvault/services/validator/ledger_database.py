@@ -29,6 +29,8 @@ _SUM_SCHEMA = (
     "CREATE TABLE IF NOT EXISTS history_sum (id INTEGER PRIMARY KEY CHECK (id = 0), data BLOB NOT NULL)"
 )
 _CHECKSUM_COLUMN = f"substr(CAST(value AS BLOB), 1, {CHECKSUM_SIZE})"
+# A key whose type has become TEXT keeps its bytes but not its order. As NULL, it fails its checksum.
+_ROW_QUERY = "SELECT CASE typeof(key) WHEN 'blob' THEN key END, value FROM history"
 _RANGE_QUERY = (
     f"SELECT group_concat(hex({_CHECKSUM_COLUMN}), ''), total(length(value)), max(length(value)) FROM history"
 )
@@ -167,8 +169,8 @@ class LedgerDatabase:
         A binary search that a damaged key has misdirected ends next to that key. So if these rows are intact,
         a search for `key` ends at the right position, and a row that it does not find does not exist.
         """
-        self._read_rows("SELECT key, value FROM history WHERE key < ? ORDER BY key DESC LIMIT 1", key)
-        self._read_rows("SELECT key, value FROM history WHERE key >= ? ORDER BY key LIMIT 2", key)
+        self._read_rows(f"{_ROW_QUERY} WHERE key < ? ORDER BY key DESC LIMIT 1", key)
+        self._read_rows(f"{_ROW_QUERY} WHERE key >= ? ORDER BY key LIMIT 2", key)
 
     def _iterate_summaries(self, condition: str = "", *parameters: bytes) -> Iterator[RowSummary]:
         columns = f"CAST(key AS BLOB), {_CHECKSUM_COLUMN}, length(value)"
@@ -214,7 +216,7 @@ class LedgerDatabase:
         ((self._block_count,),) = self._run_query("SELECT coalesce(max(height) + 1, 0) FROM blocks")
 
     def read_value(self, key: bytes) -> bytes | None:
-        rows = self._read_rows("SELECT key, value FROM history WHERE key = ?", key)
+        rows = self._read_rows(f"{_ROW_QUERY} WHERE key = ?", key)
         self._verify_range(key)
         if rows:
             return rows[0][1]
@@ -222,7 +224,7 @@ class LedgerDatabase:
         return None
 
     def scan_values(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, bytes]]:
-        query = "SELECT key, value FROM history WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+        query = f"{_ROW_QUERY} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
         rows: list[tuple[bytes, bytes]] = []
         next_key = start
         # One query across ranges could read an outdated page's copies of rows that another page now has.
