@@ -732,3 +732,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1652](1652-parent-table-in-disjoint-committees.md) | The parent's hash table in disjoint committees | Holds |
 | [1653](1653-floating-point-errors-in-the-rounding-checks.md) | Floating-point errors in the rounding checks | Holds |
 | [1654](1654-a-16-bit-update-waits-for-its-parent.md) | A 16-bit update waits for its parent | Holds |
+| [1604](1604-a-waiting-submission-ignored-new-room.md) | A submission that waited for a reinstatement ignored other room | Holds |
+| [1605](1605-a-key-that-became-text.md) | A history key whose type became TEXT hid rows | Holds |
