@@ -10,4 +10,4 @@
 
 **Test.** `test_key_whose_type_became_text_hides_no_row`. The tester's 282 random flips of type codes then gave no wrong read. **Cost.** Not measured.
 
-**Limit.** The same run missed 29 deleted rows. These are probably from its databases without a stored sum, as releases up to 0.2 wrote them. That was not confirmed.
+**Limit.** A row that is lost before the first start with a stored sum, as in a database of 0.2, is not detected. All missed deletions of a second run were of that kind.
