@@ -8,10 +8,12 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from fedvault import UnavailableError
+from fedvault import Client, UnavailableError
 from fedvault.formats.requests import GetEpochProof
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.later_epochs import fetch_epoch_proofs
 from fedvault.remote.shard_writer import Upload
+from fedvault.remote.stored_shards import confirm_shards
 from tests.cluster.governance_support import read_head
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.deferred_timeouts import POLL_SECONDS, defer_timeouts
@@ -46,7 +48,7 @@ def restore_quorum(cluster, tmp_path, informed_names):
 
 def assert_not_saved(client, update):
     def is_waiting_for_later_validators(stages):
-        return client.session.ledger.verifier.epoch == 1 and "validators" in stages[-1]
+        return client.session.ledger.verifier.epoch == 1 and "waiting for a quorum" in stages[-1]
 
     with defer_timeouts(is_waiting_for_later_validators), pytest.raises(UnavailableError) as caught:
         client.submit_update(update, 1, timeout=1)
@@ -72,28 +74,79 @@ def test_update_is_not_saved_in_an_epoch_whose_end_a_holder_knows(cluster, tmp_p
         assert_not_saved(cluster.get_client(RESTORED[0]), update)
 
 
-@pytest.mark.parametrize("role", ["storage", "aggregator"])
-def test_update_is_not_saved_in_an_epoch_whose_end_only_another_server_knows(cluster, tmp_path, role):
-    """The node restarts without the later validators, so it stays `recovering` and takes no shard."""
-    update, informed_name = cluster.create_update(RESTORED[0], 1), cluster.list_names(role)[-1]
-    restore_quorum(cluster, tmp_path, [informed_name])
-    if role == "storage":
-        wait_until((cluster.get_data_directory(informed_name) / "head").exists)
-        cluster.restart(informed_name, wait=False)
-        wait_until(lambda: cluster.get_status(informed_name))
-    cluster.start(*(f"{member}-storage-0" for member in RESTORED))
-    client, complete_upload = cluster.get_client(RESTORED[0]), Upload.complete
+def delay_upload_until_later_epoch(client):
+    """The submission does not wait for the server, so this orders its reply before the commit."""
+    complete_upload = Upload.complete
 
     async def complete_after_reply(*arguments):
-        """The submission does not wait for the server, so this orders its reply before the commit."""
         with suppress(TimeoutError):
             async with asyncio.timeout(TIMEOUT / 2):
                 while not client.session.ledger.verifier.epoch:
                     await asyncio.sleep(POLL_SECONDS)
         return await complete_upload(*arguments)
 
-    with mock.patch.object(Upload, "complete", complete_after_reply):
+    return mock.patch.object(Upload, "complete", complete_after_reply)
+
+
+def restore_quorum_with_holders(cluster, tmp_path, role):
+    """Only one server of `role` knows epoch 1. A node stays `recovering`, and so takes no shard."""
+    informed_name = cluster.list_names(role)[-1]
+    restore_quorum(cluster, tmp_path, [informed_name])
+    if role == "storage":
+        wait_until((cluster.get_data_directory(informed_name) / "head").exists)
+        cluster.restart(informed_name, wait=False)
+        wait_until(lambda: cluster.get_status(informed_name))
+    cluster.start(*(f"{member}-storage-0" for member in RESTORED))
+
+
+@pytest.mark.parametrize("role", ["storage", "aggregator"])
+def test_update_is_not_saved_in_an_epoch_whose_end_only_another_server_knows(cluster, tmp_path, role):
+    update = cluster.create_update(RESTORED[0], 1)
+    restore_quorum_with_holders(cluster, tmp_path, role)
+    client = cluster.get_client(RESTORED[0])
+    with delay_upload_until_later_epoch(client):
         assert_not_saved(client, update)
+
+
+def test_update_is_not_saved_if_the_epoch_proof_arrives_after_the_commit(cluster, tmp_path):
+    update = cluster.create_update(RESTORED[0], 1)
+    restore_quorum_with_holders(cluster, tmp_path, "aggregator")
+    client, is_committed = cluster.get_client(RESTORED[0]), asyncio.Event()
+
+    async def fetch_after_commit(*arguments):
+        await is_committed.wait()
+        await fetch_epoch_proofs(*arguments)
+
+    async def confirm_after_reply(*arguments):
+        is_committed.set()
+        while not client.session.ledger.verifier.epoch:
+            await asyncio.sleep(POLL_SECONDS)
+        return await confirm_shards(*arguments)
+
+    with (
+        mock.patch("fedvault.client.submission.fetch_epoch_proofs", fetch_after_commit),
+        mock.patch("fedvault.client.saved_updates.confirm_shards", confirm_after_reply),
+    ):
+        assert_not_saved(client, update)
+    assert is_committed.is_set()
+
+
+@pytest.mark.parametrize("role", ["storage", "aggregator"])
+def test_abandoned_epoch_blocks_submissions_only_until_its_last_server_is_reset(cluster, tmp_path, role):
+    """To a client, a chain that the operators have abandoned looks like one that continues elsewhere."""
+    update, informed_name = cluster.create_update(RESTORED[0], 1), cluster.list_names(role)[-1]
+    restore_quorum_with_holders(cluster, tmp_path, role)
+    home = cluster.get_home(RESTORED[0])
+    with Client(home) as client, delay_upload_until_later_epoch(client):
+        assert_not_saved(client, update)
+    cluster.stop(informed_name)
+    (cluster.get_data_directory(informed_name) / "head").unlink(missing_ok=True)
+    cluster.start(informed_name)
+    with Client(home) as client:
+        assert client.submit_update(update, 1, timeout=TIMEOUT).round_number == 1
+        ledger = client.session.ledger
+        client.run(fetch_epoch_proofs(client.session.pool, ledger.head.config, ledger.verifier), TIMEOUT)
+        assert ledger.verifier.epoch == 0
 
 
 def test_silent_servers_and_forged_epoch_proofs_do_not_block_a_submission(cluster):
