@@ -734,3 +734,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1654](1654-a-16-bit-update-waits-for-its-parent.md) | A 16-bit update waits for its parent | Holds |
 | [1604](1604-a-waiting-submission-ignored-new-room.md) | A submission that waited for a reinstatement ignored other room | Holds |
 | [1605](1605-a-key-that-became-text.md) | A history key whose type became TEXT hid rows | Holds |
+| [1672](1672-a-server-that-remembers-an-abandoned-epoch.md) | A server that remembers an abandoned epoch blocks submissions | Holds |
