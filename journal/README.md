@@ -735,3 +735,4 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1604](1604-a-waiting-submission-ignored-new-room.md) | A submission that waited for a reinstatement ignored other room | Holds |
 | [1605](1605-a-key-that-became-text.md) | A history key whose type became TEXT hid rows | Holds |
 | [1672](1672-a-server-that-remembers-an-abandoned-epoch.md) | A server that remembers an abandoned epoch blocks submissions | Holds |
+| [1685](1685-many-tasks-on-one-parent-stall.md) | Many tasks on one parent stall in round 1 | Holds |
