@@ -22,7 +22,8 @@ class MemoryStore:
 
     def scan_values(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         keys = self._sorted_keys[bisect_left(self._sorted_keys, start) : bisect_left(self._sorted_keys, end)]
-        return [(key, self.values[key]) for key in keys[:limit]]
+        # A test may have deleted a row from `values`.
+        return [(key, self.values[key]) for key in keys if key in self.values][:limit]
 
     def read_blocks(self, first_height: int) -> Iterator[bytes]:
         return map(encode, self.blocks[first_height:])
