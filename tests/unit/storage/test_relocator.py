@@ -3,12 +3,14 @@
 import asyncio
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from fedvault.formats.blobs import Code
 from fedvault.formats.config import FormerReader
 from fedvault.formats.governance import SetParameters
 from fedvault.formats.repair import Relocation
+from fedvault.services.storage import relocations
 from fedvault.services.storage.assignments import AssignmentDatabase
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.relocations import Relocator
@@ -109,3 +111,84 @@ def test_former_reader_is_offered_a_shard_only_after_every_other_member_has_fail
     for entry in entries[:2]:
         assert relocator.plan_moves(entry)[2] in (10, 11)
         assert relocator.plan_moves(entry, failed_nodes=[10, 11])[2] in range(5, 10)
+
+
+def create_lagging_relocator():
+    """Return a setup with a blob on nodes 0, 2 and 4, and the relocator of node 0.
+
+    Node 4 drains. member-05 and its nodes 10 and 11 are the only recipients that are not former readers. The
+    replica advances only when it is awaited. Recipients answer by the ledger's head, or are `refusing_nodes`.
+    """
+    consortium = Consortium(6)
+    ledger = consortium.create_ledger()
+    consortium.commit(ledger, create_update_on_nodes(consortium, ledger.head, "member-00", [0, 2, 4]))
+    consortium.commit(ledger, create_state_record(consortium, ledger.head, 4, "draining"))
+    database = AssignmentDatabase(":memory:")
+    replica = LedgerReplica(consortium.genesis, "member-00-storage-0", database, lambda key: None)
+    replica.apply_blocks(list_committed_blocks(ledger, 1))
+    setup = SimpleNamespace(consortium=consortium, ledger=ledger, offered_nodes=[], refusing_nodes=set())
+
+    async def read_barrier():
+        return ledger.head
+
+    async def wait_for_height(height, timeout):
+        if blocks := list_committed_blocks(ledger, replica.header.height + 1):
+            replica.apply_blocks(blocks)
+
+    async def send_shard(entry, image, node_id):
+        setup.offered_nodes.append(node_id)
+        is_active = ledger.head.config.nodes[node_id].state == "active"
+        if node_id in setup.refusing_nodes or not is_active or entry != get_entry(ledger, 1, "member-00"):
+            return None
+        return create_move(consortium, ledger.head, entry, 2, node_id).receipt
+
+    node = SimpleNamespace(
+        node_id=0,
+        consortium_id=consortium.consortium_id,
+        replica=replica,
+        database=database,
+        ledger=SimpleNamespace(read_barrier=read_barrier),
+        follower=SimpleNamespace(wait_for_height=wait_for_height),
+        pacer=Pacer(replica, "member-00"),
+        pool=SimpleNamespace(is_down=lambda endpoint: False),
+        health=PeerHealth(),
+    )
+    setup.relocator, setup.entry = Relocator(node), get_entry(ledger, 1, "member-00")
+    setup.relocator._send_shard = send_shard
+    setup.relocate = lambda: asyncio.run(
+        setup.relocator.relocate(setup.entry, {2: SimpleNamespace(data=b"")})
+    )
+    return setup
+
+
+@pytest.fixture
+def lagging_repair(monkeypatch):
+    former_readers = {"member-01", "member-02", "member-03", "member-04"}
+    monkeypatch.setattr(relocations, "list_former_readers", lambda config, header: former_readers)
+    return create_lagging_relocator()
+
+
+def test_refusal_of_an_outdated_move_sends_no_shard_to_a_former_reader(lagging_repair):
+    """Node 2 has already moved the shard. A penalty for member-05 would also affect other blobs."""
+    setup = lagging_repair
+    arguments = setup.consortium, setup.ledger.head, setup.entry
+    record = create_relocation_record(*arguments, create_move(*arguments, 2, 6), repairer_id=2)
+    setup.consortium.commit(setup.ledger, record)
+    assert setup.relocate() == 0
+    assert setup.offered_nodes in ([10], [11])
+    assert setup.relocator.plan_moves(setup.entry) == {2: setup.offered_nodes[0]}
+
+
+def test_refusal_by_a_draining_node_sends_no_shard_to_a_former_reader(lagging_repair):
+    setup = lagging_repair
+    node_id = setup.relocator.plan_moves(setup.entry)[2]
+    record = create_state_record(setup.consortium, setup.ledger.head, node_id, "draining")
+    setup.consortium.commit(setup.ledger, record)
+    assert setup.relocate() == 1
+    assert sorted(setup.offered_nodes) == [10, 11]
+
+
+def test_member_that_refuses_a_current_move_costs_one_upload(lagging_repair):
+    lagging_repair.refusing_nodes = {10, 11}
+    assert lagging_repair.relocate() == 1
+    assert len(lagging_repair.offered_nodes) == 2

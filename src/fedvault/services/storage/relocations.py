@@ -5,6 +5,7 @@ import logging
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import suppress
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Receipt
@@ -17,7 +18,7 @@ from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.placement import count_by_owner, rank_nodes
 from fedvault.ledger.repairers import list_former_readers
 from fedvault.remote.transfers import compute_transfer_timeout
-from fedvault.runtime.tasks import gather_all
+from fedvault.runtime.tasks import gather_all, run_with_timeout
 from fedvault.services.storage.assignments import Position, get_position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import ShardImage
@@ -26,6 +27,7 @@ from fedvault.transfers.peer_health import FAILED_REPAIR_SECONDS
 # Repair waits while this many relocations await their commit.
 MAX_PENDING_RELOCATIONS = 256
 MAX_PLACEMENT_ATTEMPTS = 8
+REPLICA_UPDATE_TIMEOUT_SECONDS = 5.0
 # The part of an upload's duration above this counts as wasted.
 EXPECTED_UPLOAD_SECONDS = 2.0
 # All nodes submit at multiples of these intervals of Unix time, so that their records share a few blocks.
@@ -60,10 +62,10 @@ class Relocator:
         config, header = self._node.replica.config, entry.blob.header
         health, now = self._node.health, self._read_clock()
         excluded = self._find_excluded_members(entry).union(skipped)
-        member_failures, former_readers = (
-            count_by_owner(config, failed_nodes),
-            list_former_readers(config, header),
-        )
+        # A node that has started to drain must refuse, while its member's other nodes can take the shard.
+        active_failed_nodes = [node_id for node_id in failed_nodes if config.nodes[node_id].state == "active"]
+        member_failures = count_by_owner(config, active_failed_nodes)
+        former_readers = list_former_readers(config, header)
         slow_members = health.get_penalties("slow_upload", now)
         node_failures = self._failure_counts.get(get_position(header), Counter())
 
@@ -160,6 +162,18 @@ class Relocator:
             return False
         return assignment is not None and assignment.entry == relocation.entry
 
+    async def _update_replica(self) -> None:
+        head = await self._node.ledger.read_barrier()
+        await self._node.follower.wait_for_height(head.header.height, None)
+
+    async def _is_outdated(self, entry: BlobEntry) -> bool:
+        """Bring the replica up to the ledger's head if possible, and return whether `entry` differs."""
+        # A repairer that reaches no quorum of validators must still try the next node.
+        with suppress(FedvaultError):
+            await run_with_timeout(self._update_replica(), REPLICA_UPDATE_TIMEOUT_SECONDS)
+        assignment = self._node.database.find_assignment(get_position(entry.blob.header))
+        return assignment is None or assignment.entry != entry
+
     async def relocate(self, entry: BlobEntry, images: Mapping[int, ShardImage]) -> int:
         """Store `images` on new holders, queue the relocation, and return the number of shards placed."""
         moves: list[Move] = []
@@ -190,6 +204,11 @@ class Relocator:
                 elif self._is_valid(Relocation(entry, (*moves, Move(index, receipt)))):
                     moves.append(Move(index, receipt))
             if len(moves) == len(images):
+                break
+            if None in receipts and await self._is_outdated(entry):
+                # Correct nodes refuse an outdated move. A penalty would rank former readers before them.
+                failed_nodes.clear()
+                wasted_seconds.clear()
                 break
         position = get_position(entry.blob.header)
         failure_counts = self._failure_counts.pop(position, Counter())
