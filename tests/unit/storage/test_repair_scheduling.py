@@ -130,6 +130,9 @@ class Store:
         )
         return table
 
+    async def read_barrier(self):
+        return self.node.ledger.head
+
     def commit_relocation(self, relocation):
         entry = repair.apply_moves(self.config, relocation.entry, relocation.moves)
         redundancy = 1 if repair.find_movable_shards(self.config, entry) else None
@@ -146,6 +149,7 @@ class Store:
                 self.write_shard,
                 asyncio.create_task,
             )
+            node.ledger.read_barrier = self.read_barrier
             node.repair_downloads = Transfers(node.pool, read_clock=read_loop_time, health=node.health)
             repairer = Repairer(node, read_loop_time)
             repairer.election.is_elected = lambda entry: bool(repair.find_movable_shards(self.config, entry))
