@@ -1,6 +1,7 @@
 """Known issues of who can obtain an update, and what a reader can do with it."""
 
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -23,6 +24,8 @@ from fedvault.formats.governance import (
 from fedvault.formats.state import BlobEntry
 from fedvault.governance.proposals import add_threshold_changes
 from fedvault.ledger.repairers import select_repairers
+from fedvault.services.storage.relocations import Relocator
+from fedvault.transfers.peer_health import PeerHealth
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.consortium import create_genesis, create_member, get_key
 from tests.support.governance import build_task_creation, create_auditor
@@ -70,6 +73,34 @@ def test_former_reader_repairs_no_update_that_it_can_decrypt():
     assert "member-04" in repairers
     if "member-01" in repairers:
         raise KnownIssueError("the former reader may fetch every shard of another member's update")
+
+
+def plan_drain(repairer_id):
+    """Node 8 drains. Only node 3, of member-01, and the former reader member-00 have a free slot."""
+    config = create_genesis(5).config
+    members = list(config.members)
+    for index in (3, 4):
+        first, second = members[index].storage_nodes
+        members[index] = replace(members[index], storage_nodes=(replace(first, state="draining"), second))
+    storage = replace(config.storage, member_cap=2, region_cap=4)
+    former_readers = (FormerReader("member-00", 5),)
+    config = replace(config, members=tuple(members), storage=storage, former_readers=former_readers)
+    node = SimpleNamespace(
+        node_id=repairer_id,
+        consortium_id=bytes(32),
+        replica=SimpleNamespace(config=config, state=SimpleNamespace(period=0)),
+        pool=SimpleNamespace(is_down=lambda endpoint: False),
+        health=PeerHealth(),
+    )
+    blob = Blob(BlobHeader(5, "member-03", 192, Code(2, 4)), bytes(32))
+    return Relocator(node).plan_moves(BlobEntry(0, bytes(32), blob, (8, 2, 4, 5, 7, 9), (0,) * 6))
+
+
+@known_issue
+def test_former_reader_gets_no_shard_that_the_repairers_member_could_take():
+    assert plan_drain(repairer_id=4) == {0: 3}
+    if plan_drain(repairer_id=2).get(0) in (0, 1):
+        raise KnownIssueError("node 2 moves a data shard to the former reader, although node 3 is free")
 
 
 def add_trainers(scenario, count):
