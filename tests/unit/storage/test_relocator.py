@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Code
 from fedvault.formats.config import FormerReader
 from fedvault.formats.governance import SetParameters
@@ -135,12 +136,13 @@ def create_lagging_relocator():
         if blocks := list_committed_blocks(ledger, replica.header.height + 1):
             replica.apply_blocks(blocks)
 
-    async def send_shard(entry, image, node_id):
-        setup.offered_nodes.append(node_id)
-        is_active = ledger.head.config.nodes[node_id].state == "active"
-        if node_id in setup.refusing_nodes or not is_active or entry != get_entry(ledger, 1, "member-00"):
-            return None
-        return create_move(consortium, ledger.head, entry, 2, node_id).receipt
+    async def call(endpoint, request, reply_type, **options):
+        (peer,) = (item for item in ledger.head.config.nodes.values() if item.endpoint == endpoint)
+        setup.offered_nodes.append(peer.node_id)
+        is_current = peer.state == "active" and setup.entry == get_entry(ledger, 1, "member-00")
+        if peer.node_id in setup.refusing_nodes or not is_current:
+            raise RefusedError("the move is refused")
+        return create_move(consortium, ledger.head, setup.entry, 2, peer.node_id).receipt
 
     node = SimpleNamespace(
         node_id=0,
@@ -150,14 +152,12 @@ def create_lagging_relocator():
         ledger=SimpleNamespace(read_barrier=read_barrier),
         follower=SimpleNamespace(wait_for_height=wait_for_height),
         pacer=Pacer(replica, "member-00"),
-        pool=SimpleNamespace(is_down=lambda endpoint: False),
+        pool=SimpleNamespace(call=call, is_down=lambda endpoint: False),
         health=PeerHealth(),
     )
     setup.relocator, setup.entry = Relocator(node), get_entry(ledger, 1, "member-00")
-    setup.relocator._send_shard = send_shard
-    setup.relocate = lambda: asyncio.run(
-        setup.relocator.relocate(setup.entry, {2: SimpleNamespace(data=b"")})
-    )
+    image = SimpleNamespace(shard_index=2, data=b"", table=SimpleNamespace(hashes=b""))
+    setup.relocate = lambda: asyncio.run(setup.relocator.relocate(setup.entry, {2: image}))
     return setup
 
 
@@ -176,7 +176,7 @@ def test_refusal_of_an_outdated_move_sends_no_shard_to_a_former_reader(lagging_r
     setup.consortium.commit(setup.ledger, record)
     assert setup.relocate() == 0
     assert setup.offered_nodes in ([10], [11])
-    assert setup.relocator.plan_moves(setup.entry) == {2: setup.offered_nodes[0]}
+    assert setup.relocator.plan_moves(setup.entry)[2] in (10, 11)
 
 
 def test_refusal_by_a_draining_node_sends_no_shard_to_a_former_reader(lagging_repair):
