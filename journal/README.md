@@ -736,3 +736,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1605](1605-a-key-that-became-text.md) | A history key whose type became TEXT hid rows | Holds |
 | [1672](1672-a-server-that-remembers-an-abandoned-epoch.md) | A server that remembers an abandoned epoch blocks submissions | Holds |
 | [1685](1685-many-tasks-on-one-parent-stall.md) | Many tasks on one parent stall in round 1 | Holds |
+| [1680](1680-refusals-of-an-outdated-move.md) | Refusals of an outdated move gave a former reader shards | Holds |
+| [1681](1681-a-free-slot-of-the-repairers-member.md) | A free slot of the repairer's member does not precede a former reader | Holds |
