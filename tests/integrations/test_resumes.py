@@ -7,7 +7,9 @@ pytest.importorskip("peft")
 import numpy as np
 import torch
 from safetensors.numpy import load_file, save_file
+from transformers import TrainerCallback
 
+from fedvault import InvalidInputError
 from fedvault.adapters.peft_models import get_adapter_parameters
 from fedvault.integrations.deadlines import Deadline
 from tests.integrations import training
@@ -248,3 +250,23 @@ def test_resume_keeps_a_checkpoint_from_after_a_layerwise_optimizers_backward_pa
     expected = load_file(tmp_path / "checkpoint-2" / "adapter_model.safetensors")
     assert_equal_tensors(recorder.adapters[0], expected)
     assert (len(task.get_models(MEMBER)), len(recorder.adapters)) == (2, 2)
+
+
+def test_preemption_does_not_hide_a_callbacks_overwrite(create_task, tmp_path):
+    task = create_task(steps=4, last_round=1)
+    preempted, _ = create_trainer(task, tmp_path, enable_jit_checkpoint=True)
+
+    class Overwrite(TrainerCallback):
+        def on_step_end(self, args, state, control, model, **options):
+            if state.global_step == 2:
+                for parameter in get_adapter_parameters(model):
+                    parameter.detach().fill_(1.0)
+                get_jit_manager(preempted)._enable_checkpoint()
+
+    preempted.add_callback(Overwrite())
+    with task.run_responding_peers():
+        with pytest.raises(InvalidInputError, match="outside the optimizer"):
+            preempted.train()
+        resumed, recorder = create_trainer(task, tmp_path)
+        resumed.train(resume_from_checkpoint=True)
+    assert_equal_tensors(recorder.adapters[0], task.get_models(MEMBER)[0].tensors)

@@ -334,6 +334,10 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             is_checked = event in ("on_step_begin", *_INNER_STEP_EVENTS) and self in handler.callbacks
             if not is_checked:
                 return call_event(event, args, state, *arguments, **options)
+            if event == "on_pre_optimizer_step":
+                # A preemption's checkpoint can follow an optimizer that runs in the backward pass.
+                with self._handle_event(state):
+                    self._round.record_sample()
             with self._handle_event(state):
                 with self._round.forbid_changes() if event in _INNER_STEP_EVENTS else nullcontext():
                     control = call_event(event, args, state, *arguments, **options)
@@ -345,14 +349,11 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         for callback in handler.callbacks:
             if manager := getattr(callback, "jit_manager", None):
                 manager.execute_jit_checkpoint = partial(
-                    self._save_preempted_run, trainer, manager.execute_jit_checkpoint
+                    self._save_preempted_run, manager.execute_jit_checkpoint
                 )
 
-    def _save_preempted_run(self, trainer: Any, save_checkpoint: Callable[[], None]) -> None:
+    def _save_preempted_run(self, save_checkpoint: Callable[[], None]) -> None:
         self._is_preempted = True
-        with self._handle_event(trainer.state):
-            # An optimizer that runs in the backward pass has changed the adapter before on_optimizer_step.
-            self._round.record_sample()
         save_checkpoint()
 
     def _check_planned_end(self) -> None:
