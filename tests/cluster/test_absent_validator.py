@@ -1,11 +1,16 @@
 """A recovery without the only validator that has the latest blocks."""
 
+import asyncio
+
 import pytest
 
+from fedvault.services.storage.rebuilder import Rebuilder
+from fedvault.services.storage.scrubber import Scrubber
 from fedvault.services.storage.shard_files import HEADER_BYTES
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
+from tests.support.faulty_servers import start_faulty
 from tests.support.storage import (
     get_shard_root,
     list_shard_copies,
@@ -106,8 +111,13 @@ def test_erasure_of_another_update_keeps_the_lost_rounds_shards_without_fingerpr
     assert all(path.exists() for paths in shards.values() for path in paths)
 
 
-@pytest.mark.parametrize("is_corrupt", [False, True])
-def test_shards_whose_moves_were_lost_return_from_the_trash(create_cluster, is_corrupt):
+def stall_rebuilds_and_scrub():
+    Rebuilder.obtain_shards = lambda *arguments: asyncio.Event().wait()
+    Scrubber._compute_pause_seconds = lambda scrubber: 10 * TIMEOUT
+
+
+@pytest.mark.parametrize(("is_corrupt", "can_rebuild"), [(False, True), (True, True), (False, False)])
+def test_shards_whose_moves_were_lost_return_from_the_trash(create_cluster, is_corrupt, can_rebuild):
     cluster = create_cluster(storage={"data_shards": 2, "parity_shards": 2})
     cluster.run_round()
     expected, nodes = read_fingerprints(cluster, [1]), cluster.list_names("storage")
@@ -135,7 +145,10 @@ def test_shards_whose_moves_were_lost_return_from_the_trash(create_cluster, is_c
     cluster.delete_from_home("auditor-0", "cache")
     for name in nodes:
         (cluster.get_data_directory(name) / "head").unlink(missing_ok=True)
-    cluster.start(*nodes)
+    if can_rebuild:
+        cluster.start(*nodes)
+    else:
+        start_faulty(cluster, stall_rebuilds_and_scrub, nodes)
     wait_for_full_redundancy(cluster)
     assert {path: path.read_bytes()[HEADER_BYTES:] for path in contents} == contents
     assert read_fingerprints(cluster, [1]) == expected

@@ -40,6 +40,8 @@ class Scrubber:
         self._report: ScrubReport | None = None
         self._scrub_requested, self._scrub_ended = asyncio.Event(), asyncio.Event()
         self._next_foreign_scrub_time = 0.0
+        # The continuous scrub verifies these first, without pauses.
+        self.unverified_assignments: list[Assignment] = []
 
     async def _check_bucket(self, task: str, bucket: int) -> None:
         node = self._node
@@ -102,6 +104,10 @@ class Scrubber:
 
         A blob that was certified during the pass gets no pause, so that new blobs cannot prolong the pass.
         """
+        while self.unverified_assignments:
+            assignment = self.unverified_assignments.pop()
+            if self._node.replica.is_assigned(assignment.position, assignment.key):
+                await self._verify_shard(assignment)
         database = self._database
         stored, start_index = (
             database.get_property("scrub_position"),

@@ -65,6 +65,7 @@ class StorageServer:
         self._repairer, self._challenger, self._collector = Repairer(node), Challenger(node), Collector(node)
         self._own_state = OwnStateController(node, self._repairer.jobs.restorer)
         self._scrubber = Scrubber(node, self._own_state)
+        self.unverified_assignments = self._scrubber.unverified_assignments
         self.server = Server(
             node.key,
             self._handle_call,

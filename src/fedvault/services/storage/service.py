@@ -21,7 +21,7 @@ from fedvault.services.lifecycle import (
 )
 from fedvault.services.owner_marker import ForeignDirectoryError
 from fedvault.services.storage.adoption import adopt_directory, check_mounted
-from fedvault.services.storage.assignments import FIRST_POSITION, MEMORY_PATH, AssignmentDatabase
+from fedvault.services.storage.assignments import FIRST_POSITION, MEMORY_PATH, Assignment, AssignmentDatabase
 from fedvault.services.storage.database_file import discard_database, is_corruption
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.replica import ForeignDatabaseError, LedgerReplica
@@ -93,15 +93,16 @@ async def _void_earlier_receipts(options: ServiceOptions, node: NodeContext) -> 
             await asyncio.sleep(FAILURE_PAUSE_SECONDS)
 
 
-async def _restore_assigned_trash(node: NodeContext) -> None:
+async def _restore_assigned_trash(node: NodeContext, unverified: list[Assignment]) -> None:
     """If the validators have lost a shard's move, the ledger assigns the former holder's file again.
 
-    The file may be corrupt, so it stays marked as damaged until it is verified or rebuilt. Reads serve it.
+    The file may be corrupt, so it is added to `unverified`, and stays marked as damaged. Reads serve it.
     """
     trash_keys, position = await asyncio.to_thread(node.files.list_trash_keys), FIRST_POSITION
     while trash_keys and (page := node.database.list_damaged_assignments(position)):
-        keys = trash_keys.intersection(item.key for item in page)
-        for key in await asyncio.to_thread(node.files.restore_trash, keys):
+        assignments = {item.key: item for item in page}
+        for key in await asyncio.to_thread(node.files.restore_trash, trash_keys.intersection(assignments)):
+            unverified.append(assignments[key])
             logger.warning("restored %s from the trash, because it is assigned to this node", key.file_name)
         position = page[-1].position
 
@@ -134,7 +135,7 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
         if identity.is_key_current() and not identity.is_endpoint_changed():
             await _void_earlier_receipts(options, node)
             try:
-                await _restore_assigned_trash(node)
+                await _restore_assigned_trash(node, storage_server.unverified_assignments)
             except OSError as error:
                 logger.warning("cannot restore the assigned shards from the trash: %s", error)
             logger.info("ready at height %d", node.replica.header.height)
