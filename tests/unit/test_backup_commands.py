@@ -10,7 +10,7 @@ import pytest
 PAGE = (Path(__file__).parents[2] / "docs" / "security.md").read_text()
 
 
-@pytest.mark.parametrize("surviving_keys", [None, "older", "newer"])
+@pytest.mark.parametrize("surviving_keys", [None, "older", "newer", "linked"])
 @pytest.mark.parametrize("has_external_keys", [False, True])
 def test_documented_backup_restores_the_keys_and_no_outdated_file(
     tmp_path, has_external_keys, surviving_keys
@@ -33,10 +33,14 @@ def test_documented_backup_restores_the_keys_and_no_outdated_file(
     key_directory.chmod(0o700)
     run_commands("## Backups")
     shutil.rmtree(home.parent)
-    secrets = "newer" if surviving_keys == "newer" else ""
+    secrets = "" if surviving_keys in (None, "older") else surviving_keys
     if surviving_keys:
         key_directory.mkdir(mode=0o700, parents=True)
         (key_directory / "decryption.key").write_text(surviving_keys)
+    if surviving_keys == "linked":
+        (link := key_directory / "decryption.key").rename(tmp_path / "volume.key")
+        link.symlink_to(tmp_path / "volume.key")
+        os.utime(link, (0, 0), follow_symlinks=False)
     if surviving_keys == "older":
         os.utime(key_directory / "decryption.key", (0, 0))
     run_commands("### Restoring a home")
