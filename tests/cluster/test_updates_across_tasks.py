@@ -12,6 +12,7 @@ from fedvault import Client, RefusedError, UnavailableError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
 from fedvault.client.blob_reads import fetch_update
+from fedvault.formats.requests import GetEpochProof
 from fedvault.home import signing_log
 from fedvault.home.signing_log import lock_reservations
 from fedvault.network.pool import ConnectionPool
@@ -76,10 +77,11 @@ def test_comparison_with_another_task_opens_no_further_connection_pool(cluster, 
     submit_update(cluster, "second", cluster.create_update(MEMBER, 3))
     session, pools, call = cluster.get_client(MEMBER, "default").session, set(), ConnectionPool.call
 
-    def record_pool(pool, *arguments, **options):
-        if threading.current_thread() is client_thread:
+    def record_pool(pool, endpoint, request, *arguments, **options):
+        # test_later_epochs.py bounds the temporary connections of that request, which every submission sends.
+        if threading.current_thread() is client_thread and not isinstance(request, GetEpochProof):
             pools.add(pool)
-        return call(pool, *arguments, **options)
+        return call(pool, endpoint, request, *arguments, **options)
 
     async def get_thread():
         return threading.current_thread()
