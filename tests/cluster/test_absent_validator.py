@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
+from fedvault.services.storage import scrubber
 from fedvault.services.storage.rebuilder import Rebuilder
-from fedvault.services.storage.scrubber import Scrubber
 from fedvault.services.storage.shard_files import HEADER_BYTES
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
@@ -113,7 +113,7 @@ def test_erasure_of_another_update_keeps_the_lost_rounds_shards_without_fingerpr
 
 def stall_rebuilds_and_scrub():
     Rebuilder.obtain_shards = lambda *arguments: asyncio.Event().wait()
-    Scrubber._compute_pause_seconds = lambda scrubber: 10 * TIMEOUT
+    scrubber.MIN_SCRUB_INTERVAL_SECONDS = 10 * TIMEOUT
 
 
 @pytest.mark.parametrize(("is_corrupt", "can_rebuild"), [(False, True), (True, True), (False, False)])
