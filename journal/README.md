@@ -738,3 +738,6 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1685](1685-many-tasks-on-one-parent-stall.md) | Many tasks on one parent stall in round 1 | Holds |
 | [1680](1680-refusals-of-an-outdated-move.md) | Refusals of an outdated move gave a former reader shards | Holds |
 | [1681](1681-a-free-slot-of-the-repairers-member.md) | A free slot of the repairer's member does not precede a former reader | Holds |
+| [1606](1606-a-restore-replaced-linked-keys.md) | A restore replaced links to newer keys | Holds |
+| [1607](1607-restored-shards-were-not-verified.md) | Restored shards were no sources for their own repair | Holds |
+| [1608](1608-a-preemption-hid-an-overwrite.md) | A preemption hid a callback's overwrite of the adapter | Holds |
