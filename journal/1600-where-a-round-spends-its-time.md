@@ -51,3 +51,25 @@ Nothing was tuned.
 3. **Storing the model takes 2 to 3.5 s** after its attestation with 40 trainers, during which every member waits.
 4. **The ledger stalled for 150 s in the first burst of 200 trainers,** with no injected fault. The validators sent 21 GB in 469,000 messages, against 0.34 GB in the next round.
    All 200 updates were then saved and used. It happened in the only such run.
+
+## After the fix of that stall
+
+[1581](1581-a-block-that-outlasted-every-view.md) found its cause. These runs are of ffae94a, on another set of such machines, so only the stall's end can be attributed to the code.
+The limits are as above. Plain TCP and the burst of 40 that all aggregate were not repeated.
+
+| | Burst, default | Arrivals over 30 s, default | 200 trainers, all aggregate | The same, first round |
+| --- | --- | --- | --- | --- |
+| Duration | **27.6** (27.2 to 34.7; 3 rounds) | **42.8** (36.9 to 48.3; 4 rounds), of which **17.0** after the last submission | **78.1** | **62.0** |
+| Duration / limit | 2.3 | 12 | 6.0 | 4.8 |
+| Saved | 3.6, 4.6, 4.7 | 18.9, 28.6, 36.1 | 29.9, 37.5, 44.9 | 25.8, 32.4, 35.6 |
+| Aggregators have read | 22.7, 23.0, 23.0 | 38.3, 38.3, 38.3 | 45.0, 50.7, 51.9 | 40.6, 45.6, 46.4 |
+| Attested | 23.6, 23.6, 23.6 | 38.6, 38.9, 38.9 | 52.7, 52.8, 52.8 | 46.9, 46.9, 46.9 |
+| Model stored and certified | 25.9, 25.9, 25.9 | 41.3, 41.4, 41.4 | 56.8, 57.3, 57.6 | 50.7, 51.0, 51.4 |
+| Members hold the model | 26.1, 26.5, 27.6 | 41.4, 41.8, 42.8 | 63.7, 67.4, 78.1 | 59.3, 61.2, 62.0 |
+| Long tail of the round | 1.1 | 1.0 | 10.7 | 0.9 |
+| One submission: median; slowest 1% | 4.2; 7.1 | 2.5; 11.6 | 30.0; 44.3 | 25.8; 34.9 |
+| Aggregators' machines: transferring, computing, on disk, waiting | 98, 1, 0, 1% | 89, 1, 0, 10% | 90, 3, 0, 7% | 92, 2, 0, 6% |
+| Other machines | 65, 3, 0, 32% | 57, 2, 0, 41% | | |
+
+The validators used 279 CPU seconds in the first round of 200, instead of 3,415, and 340 instead of 922 in the second. The four last trainers of that second round
+shared one machine; why it was slow was not measured. Obstacles 1 to 3 remain.
