@@ -214,3 +214,14 @@ def test_16_bit_update_is_saved_by_round_number_while_the_parents_holders_are_do
     except UnavailableError as error:
         cluster.get_client(MEMBER).submit_update(update, parent=parent, timeout=TIMEOUT)
         raise KnownIssueError("the submission waits for the parent") from error
+
+
+@known_issue
+def test_revocation_after_a_rollback_of_an_open_round_counts_as_a_later_one(cluster):
+    client = cluster.get_client(MEMBER)
+    client.submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT)
+    execute_proposal(cluster, "--rollback", 0)
+    assert client.get_outcome(1).state == "rolled_back"
+    client.revoke_update(1, "test", timeout=TIMEOUT)
+    if client.get_outcome(1).state == "revoked":
+        raise KnownIssueError("the revocation counts as one before the close")
