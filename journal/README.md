@@ -741,3 +741,5 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1606](1606-a-restore-replaced-linked-keys.md) | A restore replaced links to newer keys | Holds |
 | [1607](1607-restored-shards-were-not-verified.md) | Restored shards were no sources for their own repair | Holds |
 | [1608](1608-a-preemption-hid-an-overwrite.md) | A preemption hid a callback's overwrite of the adapter | Holds |
+| [1609](1609-a-revocation-after-a-round-without-a-close.md) | A revocation after a round without a close counts as one before the close | Holds |
+| [1690](1690-checks-of-the-last-fixes.md) | Checks after the fixes of entries 1500 to 1685 | Holds |
