@@ -20,7 +20,7 @@ MAX_VALUES_PER_DOMAIN = 256
 # Fields whose names match one pattern exchange values. Any other name is a group of its own.
 FIELD_GROUPS = {
     "signature": "signatures?|proof",
-    "ciphertext": "wrapped_key|ciphertext",
+    "ciphertext": "wrapped_key|protection|ciphertext",
     "key": ".*_keys?",
     "digest": ".*digests?|.*_root|fingerprint|parent|nonce",
     "member": "members?|proposer|organization|name|added|removed|past_readers",

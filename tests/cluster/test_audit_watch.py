@@ -159,7 +159,7 @@ def test_true_exclusion_of_a_corrupt_payload_is_verified(cluster):
     cluster.run_round()
     current = ControlledRound(cluster)
     update = CraftedUpdate(cluster, MEMBERS[0], current.updates[MEMBERS[0]])
-    update.change_statement(wrapped_key=update.statement.wrapped_key[::-1])
+    update.change_statement(protection=update.statement.wrapped_key[::-1])
     update.submit_record()
     current.submit_updates(MEMBERS[1:])
     current.check_model(MEMBERS[1:], {MEMBERS[0]: "corrupt_payload"})

@@ -110,7 +110,7 @@ def copy_ciphertext(update, competitor):
     update.table = competitor.table
     update.set_shards(competitor.shards)
     statement = competitor.statement
-    update.change_statement(fingerprint=statement.fingerprint, wrapped_key=statement.wrapped_key)
+    update.change_statement(fingerprint=statement.fingerprint, protection=statement.wrapped_key)
 
 
 def corrupt_parity(update, competitor):
@@ -118,7 +118,7 @@ def corrupt_parity(update, competitor):
 
 
 def corrupt_wrapped_key(update, competitor):
-    update.change_statement(wrapped_key=update.statement.wrapped_key[::-1])
+    update.change_statement(protection=update.statement.wrapped_key[::-1])
 
 
 @pytest.mark.parametrize("corrupt", [swap_payload, copy_ciphertext, corrupt_parity, corrupt_wrapped_key])

@@ -10,7 +10,16 @@ import pytest
 import fedvault
 
 SOURCE_DIRECTORY = Path(fedvault.__file__).parent
-PURE_PACKAGES = ("formats", "consensus", "ledger", "shards", "aggregation", "transfers", "coordination")
+PURE_PACKAGES = (
+    "formats",
+    "consensus",
+    "ledger",
+    "shards",
+    "aggregation",
+    "masking",
+    "transfers",
+    "coordination",
+)
 ALLOWED_MODULES = {
     *("__future__", "abc", "base64", "bisect", "collections", "contextlib", "copy", "dataclasses", "enum"),
     *("functools", "heapq", "itertools", "json", "math", "operator", "re", "statistics", "struct", "typing"),

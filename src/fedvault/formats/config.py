@@ -12,14 +12,16 @@ from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Code
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.encoding import Name, PublicKey, Struct, Tag, Text, Unsigned, compute_digest
+from fedvault.formats.masking import MAX_NORM, MIN_NORM
 from fedvault.formats.plans import PlanEntries
 from fedvault.formats.round_ids import DEFAULT_TASK as DEFAULT_TASK
 from fedvault.formats.round_ids import TaskName
 
 Rule: TypeAlias = Literal["clipped_mean", "mean", "scaled_clipped_mean", "trimmed_mean"]
+Privacy: TypeAlias = Literal["masked", "plaintext"]
 Group: TypeAlias = Literal["updates", "models"]
 Role: TypeAlias = Literal[
-    "member", "operator", "auditor", "admin", "monitor", "validator", "storage", "aggregator"
+    "member", "operator", "auditor", "admin", "monitor", "validator", "storage", "aggregator", "inspector"
 ]
 MemberRole: TypeAlias = Literal["trainer", "validator", "storage"]
 MemberRoles: TypeAlias = Annotated[tuple[MemberRole, ...], Meta(max_length=3)]
@@ -175,6 +177,22 @@ class Auditor(Document, frozen=True):
     monitor_key: PublicKey | None = None
 
 
+class Inspector(Document, frozen=True):
+    """An organization's inspector, which holds the seeds of masked updates and checks their norms.
+
+    A neutral organization has its own `admin_key` and `client_key`. Without them, `name` is that of a member
+    or an auditor, which can then read every update.
+    """
+
+    name: Name
+    endpoint: Endpoint
+    admin_key: PublicKey | None = None
+    client_key: PublicKey | None = None
+    state: Literal["active", "removed"] = "active"
+    sequence: Unsigned = 0
+    monitor_key: PublicKey | None = None
+
+
 class WrappedSecret(Document, frozen=True):
     """A generation's secret, or with `round_number` only that round's, which derives from it."""
 
@@ -225,12 +243,17 @@ class FormerReader(Document, frozen=True):
 
 
 class RoundParameters(Document, frozen=True):
+    """A task's rounds. `initial_bound` and `replayer`, which replays every round, apply to masked ones."""
+
     deadline_seconds: Seconds
     close_early: bool
     grace_seconds: Seconds
     min_updates: Positive
     key_rotation_rounds: Positive = DEFAULT_KEY_ROTATION_ROUNDS
     min_weight_share: Share = 0.0
+    privacy: Privacy = "plaintext"
+    initial_bound: Annotated[float, Meta(ge=MIN_NORM, le=MAX_NORM)] | None = None
+    replayer: Name | None = None
 
 
 class StorageParameters(Document, frozen=True):
@@ -279,12 +302,14 @@ class TaskSet(Document, frozen=True):
 
     `others` is sorted by name. `former_readers` no longer read the updates of one such task.
     `past_participants` have been in a task other than `default` at some time since version 3.
+    `inspectors` serve every masked task.
     """
 
     selected: Task = Task()
     others: tuple[TaskConfig, ...] = ()
     former_readers: tuple[Name, ...] = ()
     past_participants: tuple[Name, ...] = ()
+    inspectors: tuple[Inspector, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -317,7 +342,7 @@ class Config(Document, frozen=True, dict=True):
     rounds: RoundParameters
     storage: StorageParameters
     group_keys: tuple[GroupKey, ...]
-    version: Literal[1, 2, 3] = 1
+    version: Literal[1, 2, 3, 4] = 1
     earlier_codes: tuple[Code, ...] = ()
     former_readers: tuple[FormerReader, ...] = ()
     members_aggregate: bool = False
@@ -459,6 +484,15 @@ class Config(Document, frozen=True, dict=True):
         """The members that `aggregators = "members"` appoints: the trainers with a server role."""
         return tuple(name for name, member in self.all_trainers.items() if member.is_serving_trainer)
 
+    @property
+    def is_masked(self) -> bool:
+        return self.rounds.privacy == "masked"
+
+    @cached_property
+    def active_inspectors(self) -> dict[str, Inspector]:
+        """The inspectors in force, by the name of their organization."""
+        return {item.name: item for item in self.tasks.inspectors if item.state == "active"}
+
     @cached_property
     def last_read_rounds(self) -> dict[str, int]:
         return {reader.member: reader.last_round for reader in self.former_readers}
@@ -511,6 +545,8 @@ class Config(Document, frozen=True, dict=True):
             if auditor.state == "active":
                 identities[auditor.client_key] = Identity("auditor", auditor.name, auditor.name)
                 identities[auditor.admin_key] = Identity("admin", f"{auditor.name}-admin", auditor.name)
+        for name, inspector in self.active_inspectors.items():
+            identities[inspector.endpoint.public_key] = Identity("inspector", f"{name}-inspector", name)
         for entry in self.organizations:
             if entry.monitor_key and entry.state == "active":
                 identities[entry.monitor_key] = Identity("monitor", f"{entry.name}-monitor", entry.name)

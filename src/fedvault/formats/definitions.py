@@ -9,7 +9,13 @@ from msgspec import Meta
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import PayloadShape
 from fedvault.formats.encoding import Digest, Struct, Tag, compute_digest, decode, encode
-from fedvault.formats.spec import ELEMENT_BYTES, SAFETENSORS_DTYPES, AdapterSpec, build_payload_header
+from fedvault.formats.spec import (
+    ELEMENT_BYTES,
+    SAFETENSORS_DTYPES,
+    AdapterSpec,
+    build_masked_header,
+    build_payload_header,
+)
 
 MAX_SPEC_BYTES = 2**20
 MAX_COMPRESSED_SPEC_BYTES = 2**15
@@ -41,6 +47,12 @@ class Definition:
     @cached_property
     def model_shape(self) -> PayloadShape:
         return PayloadShape(len(build_payload_header(self.spec, "float32")), self.spec.element_count, 4)
+
+    @cached_property
+    def masked_shape(self) -> PayloadShape:
+        """The shape of a masked update. Its slices have the same elements as the model's."""
+        count = self.spec.element_count
+        return PayloadShape(len(build_masked_header(count)), count, 4)
 
     @property
     def initial_model_size(self) -> int | PayloadShape:

@@ -105,6 +105,17 @@ class Tag(Enum):
     NODE_CHANGE_TIME = b"fedvault/3/node-change-time\0"
     EARLY_REINSTATEMENT = b"fedvault/3/early-reinstatement\0"
     EMPTY_START = b"fedvault/3/empty-start\0"
+    MASK_CONTEXT = b"fedvault/4/mask-context\0"
+    PAIR_SEED = b"fedvault/4/pair-seed\0"
+    SELF_SEED = b"fedvault/4/self-seed\0"
+    SEED_SALT = b"fedvault/4/seed-salt\0"
+    SEED_HASH = b"fedvault/4/seed-hash\0"
+    CHALLENGE = b"fedvault/4/challenge\0"
+    INNER_PROJECTION = b"fedvault/4/inner-projection\0"
+    OUTER_PROJECTION = b"fedvault/4/outer-projection\0"
+    INSPECTION = b"fedvault/4/inspection\0"
+    ROUND_FAILURE = b"fedvault/4/round-failure\0"
+    DELTA_KEY = b"fedvault/4/delta-key\0"
 
 
 encode = msgspec.msgpack.Encoder().encode

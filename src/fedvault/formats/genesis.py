@@ -16,7 +16,7 @@ class Genesis(Document, Definition, frozen=True, dict=True):
     `update_length` is the byte length of a payload that matches `spec`. `version` is the file format's.
     """
 
-    version: Literal[1, 2, 3]
+    version: Literal[1, 2, 3, 4]
     name: Text
     config: Config
     spec: AdapterSpec

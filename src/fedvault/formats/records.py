@@ -23,6 +23,9 @@ from fedvault.formats.round_records import (
     DecisionRecord,
     EvidenceRecord,
     ExclusionRecord,
+    FailureRecord,
+    MaskedModelRecord,
+    MaskedUpdateRecord,
     ModelRecord,
     OverdueRecord,
     PartitionEvidenceRecord,
@@ -37,6 +40,7 @@ from fedvault.formats.v2 import Version2Record, Version3UpgradeRecord
 
 Record: TypeAlias = (
     UpdateRecord
+    | MaskedUpdateRecord
     | RevocationRecord
     | CloseRecord
     | TimedCloseRecord
@@ -45,6 +49,8 @@ Record: TypeAlias = (
     | OverdueRecord
     | DecisionRecord
     | ModelRecord
+    | MaskedModelRecord
+    | FailureRecord
     | EvidenceRecord
     | AttestationEvidenceRecord
     | PartitionEvidenceRecord
@@ -75,8 +81,8 @@ def compute_record_digest(record: Record) -> bytes:
 
 
 def get_record_kind(record: Record) -> str:
-    """Return the record's tag. A timed record has the kind of the untimed one that it replaced."""
-    return str(record.__struct_config__.tag).removeprefix("timed_")
+    """Return the record's tag. A timed or masked record has the kind of the record that it extends."""
+    return str(record.__struct_config__.tag).removeprefix("timed_").removeprefix("masked_")
 
 
 def get_record_subject(record: Record) -> tuple[RoundId | None, str | None]:

@@ -2,12 +2,13 @@
 
 from collections.abc import Mapping
 from statistics import median_low
-from typing import Annotated, TypeAlias
+from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta
 
 from fedvault.formats.blobs import MAX_SHARD_COUNT, Receipt
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
+from fedvault.formats.masking import ReleasedSeeds
 from fedvault.formats.round_ids import RoundId, RoundScoped
 from fedvault.formats.statements import (
     MAX_MEMBER_COUNT,
@@ -26,6 +27,7 @@ from fedvault.formats.statements import (
 
 # One receipt for each shard, in shard order.
 Receipts: TypeAlias = Annotated[tuple[Receipt, ...], Meta(max_length=MAX_SHARD_COUNT)]
+FailureReason: TypeAlias = Literal["oversized_sum", "missing_seed"]
 
 
 class UpdateRecord(Struct, frozen=True, tag="update"):
@@ -33,6 +35,15 @@ class UpdateRecord(Struct, frozen=True, tag="update"):
 
     signed: SignedStatement | CertificationRequest | ComparedRequest
     receipts: Receipts
+
+
+class MaskedUpdateRecord(UpdateRecord, frozen=True, tag="masked_update"):
+    """An update of a masked round.
+
+    `approvals` are the INSPECTION signatures of a majority of the round's inspectors, sorted by name.
+    """
+
+    approvals: MemberSignatures
 
 
 class Revocation(RoundScoped, frozen=True):
@@ -128,6 +139,22 @@ class ModelRecord(Struct, frozen=True, tag="model"):
 
     attested: AttestedManifest | PublishedManifest | ApprovedManifest
     receipts: Receipts
+
+
+class MaskedModelRecord(ModelRecord, frozen=True, tag="masked_model"):
+    """The record that ends a masked round with a model. With `seeds`, anyone can unmask the inputs' sum."""
+
+    seeds: ReleasedSeeds
+
+
+class FailureRecord(RoundScoped, frozen=True, tag="failure"):
+    """The record that ends a decided masked round without a model.
+
+    The first committee signs (round_id, the DECISION digest, reason) with tag ROUND_FAILURE.
+    """
+
+    reason: FailureReason
+    signatures: MemberSignatures
 
 
 class EvidenceRecord(Struct, frozen=True, tag="evidence"):

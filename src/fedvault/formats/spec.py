@@ -13,7 +13,8 @@ DATA_ALIGNMENT = 64
 HEADER_LENGTH_BYTES = 8
 # A spec has one of the first three dtypes. Only an update that skips the client's checks can stay float64.
 SAFETENSORS_DTYPES = {"float32": "F32", "float16": "F16", "bfloat16": "BF16", "float64": "F64"}
-ELEMENT_BYTES: dict[str, Literal[2, 4, 8]] = {"F32": 4, "F16": 2, "BF16": 2, "F64": 8}
+ELEMENT_BYTES: dict[str, Literal[2, 4, 8]] = {"F32": 4, "F16": 2, "BF16": 2, "F64": 8, "U32": 4}
+MASKED_TENSOR_NAME = "masked_words"
 
 
 class TensorSpec(Struct, frozen=True):
@@ -45,6 +46,16 @@ def build_payload_header(spec: AdapterSpec, dtype: str) -> bytes:
         end = start + math.prod(tensor.shape) * ELEMENT_BYTES[dtype_name]
         entries[tensor.name] = {"dtype": dtype_name, "shape": tensor.shape, "data_offsets": (start, end)}
         start = end
+    return _encode_header(entries)
+
+
+def build_masked_header(element_count: int) -> bytes:
+    """Return the bytes that precede the words in a masked payload, which has one flat tensor."""
+    entry = {"dtype": "U32", "shape": (element_count,), "data_offsets": (0, 4 * element_count)}
+    return _encode_header({MASKED_TENSOR_NAME: entry})
+
+
+def _encode_header(entries: object) -> bytes:
     text = msgspec.json.encode(entries)
     text += b" " * (-(HEADER_LENGTH_BYTES + len(text)) % DATA_ALIGNMENT)
     return len(text).to_bytes(HEADER_LENGTH_BYTES, "little") + text

@@ -9,10 +9,11 @@ from fedvault.formats.audits import Dispute
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Group, TaskConfig
 from fedvault.formats.encoding import Digest, Name, Struct, Tag, Text, Unsigned, compute_digest
+from fedvault.formats.masking import MaskedRound
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, RoundScoped, TaskName, split_round_id
 
-# The numbers of fields of State in ledger versions 1 and 2.
-EARLIER_FIELD_COUNTS = (6, 15)
+# The numbers of fields of State in ledger versions 1 to 3.
+EARLIER_FIELD_COUNTS = (6, 15, 16)
 # A replay without history does not know a finished task's last round, so this number exceeds every round's.
 AFTER_LAST_ROUND = 2**53
 
@@ -151,6 +152,7 @@ class State(Struct, frozen=True):
     `decision` and `absent_aggregators`, which is sorted, are those of the current round. `last_close_ms` is
     the time of the task's latest close record, so the state after a model record has that model's time.
     `overdue_rounds` has an entry for each `overdue` record of any task's current round.
+    `masked_rounds` has an entry for each task whose current round is masked, sorted by task.
     """
 
     epoch: Unsigned
@@ -169,10 +171,16 @@ class State(Struct, frozen=True):
     audited_rounds: tuple[RoundId, ...] = ()
     last_close_ms: Unsigned | None = None
     overdue_rounds: tuple[RoundId, ...] = ()
+    masked_rounds: tuple[MaskedRound, ...] = ()
 
     @property
     def task(self) -> str:
         return self.round.task
+
+    @property
+    def masked_round(self) -> MaskedRound | None:
+        """What the task's current round pins, or None if it is not masked."""
+        return next((item for item in self.masked_rounds if item.round_id == self.round.round_id), None)
 
     @property
     def overdue_count(self) -> int:

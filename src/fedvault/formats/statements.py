@@ -5,8 +5,9 @@ from typing import Annotated, Literal, TypeAlias
 from msgspec import Meta
 
 from fedvault.formats.blobs import MAX_SHARD_COUNT, Blob, BlobHeader
-from fedvault.formats.config import Rule
+from fedvault.formats.config import Group, Privacy, Rule
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Tag, Unsigned
+from fedvault.formats.masking import Masking, RoundNorms
 from fedvault.formats.round_ids import RoundId, RoundScoped
 from fedvault.formats.signatures import SigningKey
 
@@ -14,19 +15,58 @@ MAX_MEMBER_COUNT = 1000
 MAX_REFERENCE_BYTES = 256
 
 ExclusionReason: TypeAlias = Literal[
-    "unreadable", "spec_mismatch", "corrupt_payload", "non_finite", "out_of_range"
+    "unreadable",
+    "spec_mismatch",
+    "corrupt_payload",
+    "non_finite",
+    "out_of_range",
+    "projection_mismatch",
+    "seed_mismatch",
+    "over_bound",
 ]
+WrappedKey: TypeAlias = Annotated[bytes, Meta(max_length=128)]
+
+
+class MaskedProtection(Struct, frozen=True):
+    wrapped_key: WrappedKey
+    masking: Masking
 
 
 class Statement(Struct, frozen=True):
-    """A member's claim to one update. `wrapped_key` opens with generation `key_generation` of `updates`."""
+    """A member's claim to one update. `wrapped_key` opens with generation `key_generation` of `key_group`.
+
+    `protection` is only the wrapped key in a plaintext round. In a masked one, `blob` and `fingerprint` are
+    those of the masked payload.
+    """
 
     blob: Blob
     fingerprint: Digest
     parent: Digest
     spec_digest: Digest
     key_generation: Unsigned
-    wrapped_key: Annotated[bytes, Meta(max_length=128)]
+    protection: WrappedKey | MaskedProtection
+
+    @property
+    def wrapped_key(self) -> bytes:
+        return self.protection if isinstance(self.protection, bytes) else self.protection.wrapped_key
+
+    @property
+    def masking(self) -> Masking | None:
+        return None if isinstance(self.protection, bytes) else self.protection.masking
+
+    @property
+    def key_group(self) -> Group:
+        return "models" if self.masking else "updates"
+
+    @property
+    def adapter_fingerprint(self) -> bytes:
+        """The fingerprint of the unmasked payload. That of a masked update is only its sender's claim."""
+        return self.masking.adapter_fingerprint if self.masking else self.fingerprint
+
+    @property
+    def inspection_claim(self) -> tuple[RoundId, str, bytes, Masking | None]:
+        """What an inspector signs. It omits the encryption, which a retry may change."""
+        return self.round_id, self.member, self.fingerprint, self.masking
 
     @property
     def round_id(self) -> RoundId:
@@ -123,14 +163,34 @@ class StoredModel(Struct, frozen=True):
     key_generation: Unsigned
 
 
+class MaskedMethod(Struct, frozen=True):
+    rule: Rule
+    norms: RoundNorms
+
+
 class Manifest(RoundScoped, frozen=True):
-    """The outcome of a round. Both lists are sorted by member; `model` is None with too few inputs."""
+    """The outcome of a round. Both lists are sorted by member; `model` is None with too few inputs.
+
+    `method` is only the rule in a plaintext round.
+    """
 
     parent: Digest | None
-    rule: Rule
+    method: Rule | MaskedMethod
     inputs: Annotated[tuple[ManifestInput, ...], Meta(max_length=MAX_MEMBER_COUNT)]
     excluded: Annotated[tuple[Exclusion, ...], Meta(max_length=MAX_MEMBER_COUNT)]
     model: StoredModel | None
+
+    @property
+    def rule(self) -> Rule:
+        return self.method if isinstance(self.method, str) else self.method.rule
+
+    @property
+    def norms(self) -> RoundNorms | None:
+        return None if isinstance(self.method, str) else self.method.norms
+
+    @property
+    def privacy(self) -> Privacy:
+        return "masked" if self.norms else "plaintext"
 
     @property
     def unreadable_members(self) -> tuple[str, ...]:

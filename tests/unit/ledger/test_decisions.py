@@ -46,7 +46,7 @@ def test_decision_must_account_for_exactly_the_input_set(closed):
         replace(manifest, inputs=manifest.inputs[::-1]),
         replace(manifest, inputs=(replace(manifest.inputs[0], weight=99), *manifest.inputs[1:])),
         replace(manifest, parent=bytes(32)),
-        replace(manifest, rule="mean"),
+        replace(manifest, method="mean"),
         exclude_first_input(manifest, "unreadable"),
     ):
         assert closed.get_outcome(closed.create_decision(wrong)) == "invalid_input"

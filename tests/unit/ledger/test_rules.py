@@ -101,7 +101,7 @@ def test_region_cap_counts_different_members():
 def test_second_update_is_a_duplicate_or_a_conflict_also_after_the_round(consortium, ledger):
     opening = ledger.head
     (update,) = commit_updates(consortium, ledger, [MEMBER])
-    rewrapped = consortium.sign_statement(opening, replace(update.signed.statement, wrapped_key=b"other"))
+    rewrapped = consortium.sign_statement(opening, replace(update.signed.statement, protection=b"other"))
     records = [replace(update, signed=rewrapped), consortium.create_update(opening, MEMBER, variant=1)]
     records.append(
         consortium.create_update(opening, MEMBERS[1], fingerprint=update.signed.statement.fingerprint)
@@ -267,7 +267,7 @@ def test_exclusion_needs_the_threshold_and_invalidates_older_attestations(consor
 def test_evidence_needs_two_signed_fingerprints_of_one_member_and_round(consortium, ledger):
     first, second, third = (consortium.create_update(ledger.head, MEMBER, n).signed for n in range(3))
     other_member = consortium.create_update(ledger.head, MEMBERS[1]).signed
-    retry = consortium.sign_statement(ledger.head, replace(first.statement, wrapped_key=b"other"), ())
+    retry = consortium.sign_statement(ledger.head, replace(first.statement, protection=b"other"), ())
     end_round(consortium, ledger)
     next_round = consortium.create_update(ledger.head, MEMBER).signed
     for signed in (first, retry, other_member, next_round):

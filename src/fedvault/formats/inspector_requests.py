@@ -1,0 +1,41 @@
+"""The requests that an inspector takes."""
+
+from typing import TypeAlias
+
+from fedvault.formats.encoding import Digest, Name, Struct
+from fedvault.formats.masking import SeedList
+from fedvault.formats.requests import GetEpochProof, GetStatus
+from fedvault.formats.round_ids import RoundScoped
+from fedvault.formats.statements import SignedStatement
+
+
+class InspectUpdate(Struct, frozen=True, tag="inspect_update"):
+    """A sender's request for the approval of its masked update.
+
+    Reply: the INSPECTION signature of `Statement.inspection_claim`, once the seeds are durable.
+    """
+
+    signed: SignedStatement
+    seeds: SeedList
+
+
+class GetReleasedSeeds(RoundScoped, frozen=True, tag="get_released_seeds"):
+    """An aggregator's request for the seeds that do not cancel in the sum of a round's inputs.
+
+    It waits until the inspector has verified the committed decision with the DECISION digest `decision`, or,
+    for None, any decision of that round. Reply: a `dict[Name, bytes]`. For each input whose seeds the
+    inspector holds, it has that input's part of `ReleasedSeeds`.
+    """
+
+    decision: Digest | None
+
+
+class GetInvestigatedSeeds(RoundScoped, frozen=True, tag="get_investigated_seeds"):
+    """An auditor's request for all seeds of one update, after an approved investigation. Reply: SeedList."""
+
+    member: Name
+
+
+InspectorRequest: TypeAlias = (
+    GetStatus | GetEpochProof | InspectUpdate | GetReleasedSeeds | GetInvestigatedSeeds
+)

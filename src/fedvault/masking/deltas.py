@@ -1,0 +1,48 @@
+"""A masked round's model as a change of its parent, one slice at a time, in float32 arithmetic.
+
+An encoded delta is a float32 step for each row of ROW_ELEMENTS values, then an int16 code for each value.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedvault.formats.encoding import Buffer
+from fedvault.formats.sizes import divide_rounding_up
+from fedvault.masking.scales import SliceLayout
+
+ROW_ELEMENTS = 256
+MAX_CODE = 32767
+
+
+def count_delta_bytes(element_count: int) -> int:
+    return 4 * divide_rounding_up(element_count, ROW_ELEMENTS) + 2 * element_count
+
+
+def _convert_to_rows(values: NDArray[np.int16] | NDArray[np.int32]) -> NDArray[np.float32]:
+    rows = np.empty((divide_rounding_up(len(values), ROW_ELEMENTS), ROW_ELEMENTS), np.float32)
+    rows.reshape(-1)[: len(values)], rows.reshape(-1)[len(values) :] = values, 0
+    return rows
+
+
+def encode_delta(total: NDArray[np.int32], mean_step: float) -> bytes:
+    """Return the delta of a slice whose unmasked sum is `total`. Codes round toward zero."""
+    rows = _convert_to_rows(total)
+    divisors = np.maximum(np.abs(rows).max(axis=1, initial=0) / np.float32(MAX_CODE), np.float32(1))
+    codes = np.divide(rows, divisors[:, None], rows).reshape(-1)[: len(total)].astype("<i2")
+    with np.errstate(all="ignore"):
+        steps: NDArray[np.float32] = divisors * np.float32(mean_step)
+    return b"".join((steps.data, codes.data))
+
+
+def apply_delta(
+    layout: SliceLayout, index: int, parent: NDArray[np.float32], delta: Buffer, output: NDArray[np.float32]
+) -> None:
+    """Write parent + (code * step) * scale to `output`. `delta` has `count_delta_bytes` arbitrary bytes."""
+    steps = np.frombuffer(delta, "<f4", divide_rounding_up(len(parent), ROW_ELEMENTS))
+    rows = _convert_to_rows(np.frombuffer(delta, "<i2", len(parent), steps.nbytes))
+    with np.errstate(all="ignore"):
+        changes = np.multiply(rows, steps[:, None], rows).reshape(-1)[: len(parent)]
+        for piece in layout.list_pieces(index, parent):
+            if piece.scale != 1:
+                changes[piece.elements] *= np.float32(piece.scale)
+        np.add(parent, changes, output)

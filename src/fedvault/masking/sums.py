@@ -1,0 +1,49 @@
+"""From the sum of a slice's masked words to that slice of the model."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedvault.masking.deltas import apply_delta, encode_delta
+from fedvault.masking.scales import SliceLayout
+from fedvault.masking.seeds import Mask
+from fedvault.masking.streams import Words, add_masks
+
+
+@dataclass(frozen=True, slots=True)
+class UnmaskedSlice:
+    """A slice of the model, its encoded delta, and the exact sum of the squares of its unmasked sum."""
+
+    elements: NDArray[np.float32]
+    delta: bytes
+    square_sum: int
+
+
+def sum_squares(values: NDArray[np.int32]) -> int:
+    """Return the exact sum for fewer than 2**32 values."""
+    squares = np.square(values, dtype=np.int64)
+    # On a little-endian host, the columns are the low and the high halves.
+    halves = squares.view(np.uint32).reshape(-1, 2)
+    return int(halves[:, 0].sum(dtype=np.uint64)) + (int(halves[:, 1].sum(dtype=np.uint64)) << 32)
+
+
+def unmask_slice(
+    layout: SliceLayout,
+    index: int,
+    parent: NDArray[np.float32],
+    masked_sum: Words,
+    masks: Sequence[Mask],
+    mean_step: float,
+) -> UnmaskedSlice:
+    """`masked_sum` is the wrapping sum of the inputs' words. `masks` are from `verify_released_seeds`.
+
+    The result belongs to a model only if the square sums of all slices add up to at most the square of
+    `MaskParameters.compute_sum_limit`.
+    """
+    total, elements = masked_sum.copy(), np.empty_like(parent)
+    add_masks(total, layout.locate_elements(index).start, masks)
+    delta = encode_delta(total.view(np.int32), mean_step)
+    apply_delta(layout, index, parent, delta, elements)
+    return UnmaskedSlice(elements, delta, sum_squares(total.view(np.int32)))
