@@ -28,10 +28,14 @@ MAX_UPDATES_PER_PASS = 16
 
 @dataclass(frozen=True, slots=True)
 class ModelSlice:
-    """A computed slice. `chunks` has all its chunks in shard order, and `row` its row of the hash table."""
+    """A computed slice. `chunks` has all its chunks in shard order, and `row` its row of the hash table.
+
+    In a masked round, `delta` is the slice's encoded change of the parent, in plaintext.
+    """
 
     chunks: memoryview
     row: bytes
+    delta: bytes | None = None
 
 
 class Formula(NamedTuple):
