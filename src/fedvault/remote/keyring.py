@@ -131,7 +131,8 @@ class GroupSecret:
 
     def unwrap_update_key(self, consortium_id: bytes, statement: Statement) -> bytes:
         """Raise InvalidBlobError if the sender's wrapped key is invalid."""
-        private_key = keys.derive_private_key(self.derive_round_secret(statement.round_number), self.key)
+        secret = self.value if statement.masking else self.derive_round_secret(statement.round_number)
+        private_key = keys.derive_private_key(secret, self.key)
         return keys.unwrap_content_key(
             statement.wrapped_key, private_key, consortium_id, statement.blob.header
         )
@@ -238,7 +239,7 @@ class Keyring:
     ) -> list[bytes]:
         """Return the candidates for the content key of an update or a model, the most likely first."""
         header, consortium_id = stored.blob.header, ledger.genesis.consortium_id
-        group: Group = "updates" if isinstance(stored, Statement) else "models"
+        group: Group = stored.key_group if isinstance(stored, Statement) else "models"
         secret = await self.wait_for_secret(ledger, group, stored.key_generation, header.round_number)
         if isinstance(stored, Statement):
             return [secret.unwrap_update_key(consortium_id, stored)]

@@ -54,7 +54,9 @@ def _may_read(node: NodeContext, peer: Identity, blob: Blob, report: DamageRepor
         match peer.role:
             case "member":
                 return name in head.config.trainers and (
-                    header.is_model or head.config.update_readers == "members"
+                    header.is_model
+                    or head.config.update_readers == "members"
+                    or node.replica.is_masked_round(header.task, header.round_number)
                 )
             case "aggregator":
                 # A replica that knows a new aggregator has reached the round of its appointment.

@@ -98,7 +98,9 @@ class Pacer:
             task, state = head.state.task, head.state.selected_task
             previous_state, end_time = previous.get(task, (None, -math.inf))
             if state != previous_state:
-                length = self._replica.genesis.get_definition(head.config).update_length
+                definition = self._replica.genesis.get_definition(head.config)
+                is_masked = head.state.masked_round is not None
+                length = definition.masked_shape.length if is_masked else definition.update_length
                 blob_count = len(state.round.updates) if state.round.phase == "closed" else 0
                 end_time = self._compute_end_time(max(1, blob_count) * length)
                 self._round_change_time = self._read_clock()

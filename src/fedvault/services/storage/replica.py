@@ -76,6 +76,8 @@ class LedgerReplica(ChainHead):
         self.erased_fingerprints: set[tuple[str, bytes]] = set()
         # By task and member: the task's round when the latest erasure of that member's update executed.
         self.erasure_rounds: dict[tuple[str, str], int] = {}
+        # By task. A masked task never becomes plaintext, so every later round is masked too.
+        self._first_masked_rounds: dict[str, int] = {}
         if (checkpoint := database.get_property("checkpoint")) is not None:
             self._restore_checkpoint(checkpoint)
         self.node_id = self._find_node_id(self.config)
@@ -100,6 +102,8 @@ class LedgerReplica(ChainHead):
                 self._add_erasure_round(*decode(row, tuple[str, str, int]))
             for row in self.database.list_properties("erased_fingerprint/"):
                 self.erased_fingerprints.add(decode(row, tuple[str, bytes]))
+            for row in self.database.list_properties("first_masked_round/"):
+                self._first_masked_rounds.update([decode(row, tuple[str, int])])
             if is_own := owner == (self.genesis.consortium_id, self._node_name):
                 self._set_head(
                     create_head(header, state, decode(configs, list[Config]) if configs else [self.config])
@@ -119,6 +123,9 @@ class LedgerReplica(ChainHead):
         finished = self._finished_tasks.get(task)
         current = finished.state.round if finished else self.state.current_rounds.get(task)
         return current.number if current else 0
+
+    def is_masked_round(self, task: str, round_number: int) -> bool:
+        return round_number >= self._first_masked_rounds.get(task, sys.maxsize)
 
     def list_task_names(self) -> list[str]:
         """Return every task, also the finished ones."""
@@ -140,12 +147,18 @@ class LedgerReplica(ChainHead):
             raise sqlite3.DatabaseError(f"block {blocks[0].header.height} does not follow the checkpoint")
         head, node_id = self.for_task(DEFAULT_TASK), self.node_id
         finished_tasks, erased_blobs, erasure_rounds, erased_fingerprints = [], [], [], []
+        first_masked_rounds = dict(self._first_masked_rounds)
         with self.database.open_transaction():
             for block in blocks:
                 transition = apply_block(self.genesis, head, block, PartialTables(lambda key: None))
                 head = Head(block.header, transition.state, transition.config, transition.round_configs)
                 if node_id is None:
                     node_id = self._find_node_id(head.config)
+                for masked in head.state.masked_rounds:
+                    if masked.task not in first_masked_rounds:
+                        first_masked_rounds[masked.task] = masked.round_number
+                        row = masked.task, masked.round_number
+                        self.database.put_property(f"first_masked_round/{masked.task}", row)
                 for key, value in transition.tables.writes.items():
                     if key.startswith(Table.BLOB.value):
                         self._record_entry(head.config, node_id, decode(value, BlobEntry))
@@ -178,7 +191,7 @@ class LedgerReplica(ChainHead):
         self.erased_fingerprints.update(erased_fingerprints)
         for item in erasure_rounds:
             self._add_erasure_round(*item)
-        self.node_id = node_id
+        self.node_id, self._first_masked_rounds = node_id, first_masked_rounds
 
     def _add_erased_blobs(self, blobs: list[Blob]) -> None:
         self.erased_blobs.update(blobs)
