@@ -1,0 +1,184 @@
+"""The calls to a round's inspectors. Each asks all of them, so one that is down or lies delays nothing.
+
+The functions retry until they are cancelled. `round_config` is the config that the round pins.
+"""
+
+import asyncio
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import asynccontextmanager
+from typing import Any, TypeAlias
+
+from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, create_error
+from fedvault.formats.config import Config, Endpoint
+from fedvault.formats.encoding import Name, Signature, Tag
+from fedvault.formats.inspector_requests import GetInvestigatedSeeds, GetReleasedSeeds, InspectUpdate
+from fedvault.formats.masking import Masking, SeedList
+from fedvault.formats.signatures import is_signature_valid
+from fedvault.formats.statements import MemberSignature, SignedStatement, Statement
+from fedvault.masking.rounds import MaskParameters
+from fedvault.masking.seeds import hash_seeds, is_release_valid, list_released_seeds
+from fedvault.network.pool import ConnectionPool
+from fedvault.remote.ledger_client import LedgerClient
+from fedvault.runtime.tasks import set_timeout_cause, start_background_task, start_tasks, wait_at_most
+
+# A repeated request joins the work of the first one, so this timeout only detects a lost connection.
+ATTEMPT_SECONDS = 60.0
+MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 1.0
+# After a majority has approved, the requests to the other inspectors continue for this long.
+LATE_APPROVAL_SECONDS = 60.0
+# An inspector whose copy of the ledger lags gives these refusals to a correct caller.
+_TEMPORARY_REFUSAL_CODES = ("unauthorized", "round_not_open")
+
+# An inspector's name, and its reply or error.
+_Outcome: TypeAlias = tuple[str, Any]
+
+
+def _is_refusal(outcome: object) -> bool:
+    return isinstance(outcome, RefusedError | InvalidInputError)
+
+
+def _get_pinned_endpoint(ledger: LedgerClient, round_config: Config, name: str) -> Endpoint:
+    """Return the pinned key, at the inspector's current address."""
+    pinned = round_config.active_inspectors[name].endpoint
+    current = ledger.shared.head.config.active_inspectors.get(name)
+    return Endpoint(address=current.endpoint.address, public_key=pinned.public_key) if current else pinned
+
+
+def _list_seed_sources(ledger: LedgerClient, round_config: Config) -> list[tuple[str, Endpoint]]:
+    """Seeds are verified by their hashes, so an inspector may also send them under a newer key."""
+    names, current = round_config.active_inspectors, ledger.shared.head.config.active_inspectors
+    pinned = [(name, _get_pinned_endpoint(ledger, round_config, name)) for name in names]
+    return list(dict.fromkeys(pinned + [(name, current[name].endpoint) for name in names if name in current]))
+
+
+@asynccontextmanager
+async def _poll_inspectors(
+    pool: ConnectionPool, sources: list[tuple[str, Endpoint]], request: object, reply_type: Any
+) -> AsyncIterator[Callable[[], Awaitable[_Outcome]]]:
+    """Repeat `request` to each of `sources` during the block. Yield the function that awaits an outcome."""
+    outcomes: asyncio.Queue[_Outcome] = asyncio.Queue(len(sources))
+
+    async def poll(name: str, endpoint: Endpoint) -> None:
+        delay = MIN_RETRY_SECONDS
+        while True:
+            try:
+                outcome = await pool.call(endpoint, request, reply_type, timeout=ATTEMPT_SECONDS)
+            except FedvaultError as error:
+                set_timeout_cause(f"the inspector {name!r}: {error}")
+                outcome = error
+            await outcomes.put((name, outcome))
+            await asyncio.sleep(delay)
+            delay = min(2 * delay, MAX_RETRY_SECONDS)
+
+    async with start_tasks(*(poll(*source) for source in sources)):
+        yield outcomes.get
+
+
+def _combine_refusals(subject: str, refusals: Mapping[str, FedvaultError]) -> FedvaultError:
+    code = Counter(error.code for error in refusals.values()).most_common(1)[0][0]
+    causes = "; ".join(f"{name}: {error}" for name, error in sorted(refusals.items()))
+    return create_error(code, f"the inspectors refuse {subject} ({causes})")
+
+
+async def collect_approvals(
+    pool: ConnectionPool, ledger: LedgerClient, round_config: Config, signed: SignedStatement, seeds: bytes
+) -> tuple[MemberSignature, ...]:
+    """Return the `approvals` of a MaskedUpdateRecord. `seeds` go only to the keys that the round pins.
+
+    Raise the inspectors' RefusedError or InvalidInputError once their refusals leave no majority.
+    """
+    request, claim = InspectUpdate(signed, seeds), signed.statement.inspection_claim
+    inspectors, consortium_id = round_config.active_inspectors, ledger.genesis.consortium_id
+    required_count = len(inspectors) // 2 + 1
+    approvals: dict[str, bytes] = {}
+    refusals: dict[str, FedvaultError] = {}
+    is_settled = asyncio.Event()
+
+    async def request_approval(name: str) -> None:
+        delay = MIN_RETRY_SECONDS
+        while not is_settled.is_set():
+            endpoint = _get_pinned_endpoint(ledger, round_config, name)
+            try:
+                signature = await pool.call(endpoint, request, Signature, timeout=ATTEMPT_SECONDS)
+                if not is_signature_valid(
+                    endpoint.public_key, Tag.INSPECTION, consortium_id, claim, signature
+                ):
+                    raise IntegrityError("its signature is invalid")
+                approvals[name] = signature
+                break
+            except FedvaultError as error:
+                set_timeout_cause(f"the inspector {name!r}: {error}")
+                if _is_refusal(error) and error.code not in _TEMPORARY_REFUSAL_CODES:
+                    refusals[name] = error
+                    break
+            await wait_at_most(is_settled.wait(), delay)
+            delay = min(2 * delay, MAX_RETRY_SECONDS)
+        if len(approvals) >= required_count or len(inspectors) - len(refusals) < required_count:
+            is_settled.set()
+
+    if not inspectors:
+        raise InvalidInputError(f"round {signed.statement.round_id} pins no inspector")
+    tasks = [start_background_task(request_approval(name)) for name in inspectors]
+    try:
+        await is_settled.wait()
+    finally:
+        # Each further inspector that stores the seeds is one more source for their release.
+        delay = LATE_APPROVAL_SECONDS if len(approvals) >= required_count else 0
+        for task in tasks:
+            if not task.done():
+                asyncio.get_running_loop().call_later(delay, task.cancel)
+    if len(approvals) < required_count:
+        raise _combine_refusals("the update", refusals)
+    return tuple(MemberSignature(*item) for item in sorted(approvals.items())[:required_count])
+
+
+async def fetch_released_seeds(
+    pool: ConnectionPool,
+    ledger: LedgerClient,
+    round_config: Config,
+    parameters: MaskParameters,
+    inputs: Mapping[str, Masking] | Awaitable[Mapping[str, Masking]],
+    decision: bytes | None = None,
+) -> bytes:
+    """Return the verified ReleasedSeeds of the decision with `inputs` and the DECISION digest `decision`.
+
+    With an awaitable for `inputs`, the call can start before the decision, which saves a round trip.
+    """
+    request = GetReleasedSeeds(parameters.masked_round.round_id, decision)
+    sources = _list_seed_sources(ledger, round_config)
+    async with _poll_inspectors(pool, sources, request, dict[Name, SeedList]) as get_outcome:
+        maskings = inputs if isinstance(inputs, Mapping) else await inputs
+        indexes = list_released_seeds(parameters, maskings)
+        parts: dict[str, bytes] = {}
+        while missing := indexes.keys() - parts.keys():
+            _, reply = await get_outcome()
+            for member in missing.intersection(() if isinstance(reply, FedvaultError) else reply):
+                if is_release_valid(maskings[member], indexes[member], reply[member]):
+                    parts[member] = reply[member]
+    return b"".join(parts[member] for member in indexes)
+
+
+async def fetch_investigated_seeds(
+    pool: ConnectionPool, ledger: LedgerClient, round_config: Config, statement: Statement
+) -> bytes:
+    """Return the verified SeedList of the certified, masked `statement`, for the investigation's auditor.
+
+    Raise the inspectors' RefusedError or InvalidInputError once all of them have refused.
+    """
+    assert statement.masking is not None
+    request = GetInvestigatedSeeds(statement.round_id, statement.member)
+    sources, current = _list_seed_sources(ledger, round_config), ledger.shared.head.config.active_inspectors
+    # A removed inspector may never answer.
+    awaited_names = round_config.active_inspectors.keys() & current.keys()
+    refusals: dict[str, FedvaultError] = {}
+    async with _poll_inspectors(pool, sources, request, SeedList) as get_outcome:
+        while not (refusals and awaited_names <= refusals.keys()):
+            name, reply = await get_outcome()
+            if isinstance(reply, bytes):
+                if hash_seeds(reply) == statement.masking.seed_hashes[0]:
+                    return reply
+                refusals[name] = RefusedError("its seeds do not match the seed_hashes", "not_found")
+            elif _is_refusal(reply):
+                refusals[name] = reply
+    raise _combine_refusals(f"the seeds of {statement.member!r} in round {statement.round_id}", refusals)
