@@ -93,10 +93,6 @@ class Cluster(ClusterDirectory):
         self._stack = stack
         self._clients = {}
 
-    def get_home(self, name=AUDITOR_NAME):
-        auditor_home = self.directory / "auditors" / name
-        return auditor_home if auditor_home.exists() else self.get_member_home(name)
-
     def get_data_directory(self, name):
         """Follow a symbolic link, so that a replaced directory stays in its file system."""
         return super().get_data_directory(name).resolve()
@@ -202,6 +198,8 @@ def run_cluster(
 
     `members` is a count, or a list of [[members]] tables. `settings` are the other keys of the TOML file, as
     in rounds={"deadline_seconds": 5}. The default is 4 + 8 + 3 processes with 2+4 shards and a 12 KB model.
+    aggregation={"privacy": "masked"} adds inspector-0. Each name in its "inspectors" that is no member and
+    not auditor-0 becomes a neutral inspector.
     """
     if isinstance(members, int):
         members = [{"name": f"member-{index:02}"} for index in range(members)]

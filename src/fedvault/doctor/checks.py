@@ -11,7 +11,7 @@ from fedvault.client.api import Client
 from fedvault.client.session import Session, list_connection_key_names
 from fedvault.doctor.host_checks import HostWarning, check_congestion_control, check_host, check_own_addresses
 from fedvault.errors import FedvaultError
-from fedvault.formats.config import Auditor, Config, Member
+from fedvault.formats.config import Config, Member, Organization
 from fedvault.formats.genesis import GenesisFile
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.founding.ceremony import check_approvals
@@ -102,7 +102,7 @@ def _check_file_owners(directory: Path) -> Iterator[Finding]:
         yield Finding("permissions", "error", message, f"As root, run chown -R {user_id} {directory}")
 
 
-def _check_registered_keys(home: Home, owner: Member | Auditor) -> Iterator[Finding]:
+def _check_registered_keys(home: Home, owner: Organization) -> Iterator[Finding]:
     """A machine needs only the keys of what it runs, so an absent key file is no finding."""
     decryption_keys, outdated, present = list_decryption_keys(owner), [], []
     for key_name, public_key in (list_signing_keys(owner) | decryption_keys).items():

@@ -43,6 +43,8 @@ ROUND_KEY_COUNT = MAX_UPDATES_ROTATION_ROUNDS + 1
 ROUND_KEYS_BYTES = 32 * ROUND_KEY_COUNT
 DEFAULT_LINK_MBIT = 1000
 MAX_AGGREGATOR_MACHINES = 16
+# The privacy of a new consortium or task whose settings name none.
+DEFAULT_PRIVACY: Privacy = "plaintext"
 
 
 class Document(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -192,6 +194,17 @@ class Inspector(Document, frozen=True):
     sequence: Unsigned = 0
     monitor_key: PublicKey | None = None
 
+    @property
+    def is_neutral(self) -> bool:
+        return self.admin_key is not None
+
+    @property
+    def process_name(self) -> str:
+        return self.name if self.is_neutral else f"{self.name}-inspector"
+
+
+Organization: TypeAlias = Member | Auditor | Inspector
+
 
 class WrappedSecret(Document, frozen=True):
     """A generation's secret, or with `round_number` only that round's, which derives from it."""
@@ -314,7 +327,7 @@ class TaskSet(Document, frozen=True):
 
 @dataclass(frozen=True, slots=True)
 class Identity:
-    """The owner of a TLS key. `organization` is the member's or auditor's name."""
+    """The owner of a TLS key. `organization` is the name of one of `Config.organizations`."""
 
     role: Role
     name: str
@@ -407,9 +420,9 @@ class Config(Document, frozen=True, dict=True):
         return self.replace_tasks(selected=msgspec.structs.replace(self.task, **fields))
 
     @property
-    def organizations(self) -> list[Member | Auditor]:
-        """The members and then the auditors, in every state."""
-        return [*self.members, *self.auditors]
+    def organizations(self) -> list[Organization]:
+        """The members, the auditors and then the neutral inspectors, in every state."""
+        return [*self.members, *self.auditors, *(item for item in self.tasks.inspectors if item.is_neutral)]
 
     @cached_property
     def members_by_name(self) -> dict[str, Member]:
@@ -527,7 +540,8 @@ class Config(Document, frozen=True, dict=True):
     def identities(self) -> dict[bytes, Identity]:
         """Every TLS key that may connect to a server, apart from those of `retired_node_ids`.
 
-        An admin or monitor reads the ledger, but no blob. So does an operator: a member that does not train.
+        An admin or monitor reads the ledger, but no blob. So does an operator: a member that does not train,
+        or a neutral inspector's client.
         """
         identities = {}
         for member in self.active_members.values():
@@ -546,7 +560,10 @@ class Config(Document, frozen=True, dict=True):
                 identities[auditor.client_key] = Identity("auditor", auditor.name, auditor.name)
                 identities[auditor.admin_key] = Identity("admin", f"{auditor.name}-admin", auditor.name)
         for name, inspector in self.active_inspectors.items():
-            identities[inspector.endpoint.public_key] = Identity("inspector", f"{name}-inspector", name)
+            identities[inspector.endpoint.public_key] = Identity("inspector", inspector.process_name, name)
+            if inspector.admin_key and inspector.client_key:
+                identities[inspector.client_key] = Identity("operator", name, name)
+                identities[inspector.admin_key] = Identity("admin", f"{name}-admin", name)
         for entry in self.organizations:
             if entry.monitor_key and entry.state == "active":
                 identities[entry.monitor_key] = Identity("monitor", f"{entry.name}-monitor", entry.name)

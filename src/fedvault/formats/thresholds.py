@@ -37,6 +37,11 @@ def compute_default_min_updates(member_count: int) -> int:
     return min(member_count, 2 * max(compute_fault_limit(member_count), 1) + 1)
 
 
+def compute_min_masked_updates(participant_count: int) -> int:
+    """Return max(3, 2g + 1). A sum then has two correct inputs or more besides g colluding participants'."""
+    return max(3, 2 * compute_fault_limit(participant_count) + 1)
+
+
 def scale_parameter(
     value: int, old_count: int, new_count: int, compute_default: Callable[[int], int], minimum: int
 ) -> int:

@@ -20,8 +20,10 @@ from fedvault.formats.config import (
     Auditor,
     Config,
     Document,
+    Inspector,
     KeyId,
     Member,
+    Organization,
 )
 from fedvault.formats.encoding import Buffer, Digest, Name, Signature, Tag
 from fedvault.formats.genesis import Genesis, GenesisFile
@@ -35,9 +37,15 @@ from fedvault.formats.thresholds import (
     compute_quorum,
 )
 from fedvault.founding.planning import choose_aggregators, choose_storage
-from fedvault.founding.settings import ConsortiumSettings, MemberSettings
+from fedvault.founding.settings import AggregationSettings, ConsortiumSettings, MemberSettings
 from fedvault.home.directory import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, write_json_file
-from fedvault.home.identity import PUBLIC_FILE_NAME, list_decryption_keys, read_public_file
+from fedvault.home.identity import (
+    INSPECTOR_FILE_NAME,
+    PUBLIC_FILE_NAME,
+    get_public_file_name,
+    list_decryption_keys,
+    read_public_file,
+)
 from fedvault.ledger.config_rules import check_config, check_unique
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.ledger.risks import (
@@ -108,11 +116,33 @@ def _build_members(entries: Sequence[MemberSettings], registered: dict[str, Memb
     return tuple(members)
 
 
+def _build_inspectors(
+    settings: AggregationSettings, registered: Sequence[Inspector]
+) -> tuple[Inspector, ...]:
+    names = sorted(item.name for item in registered)
+    if settings.inspectors is not None and sorted(settings.inspectors) != names:
+        raise InvalidInputError(
+            f"aggregation.inspectors is {list(settings.inspectors)}, expected the names of the inspectors' "
+            f"public files, {names}"
+        )
+    hosted_names = [item.name for item in registered if not item.is_neutral]
+    if hosted_names and not settings.accept_reading_inspectors:
+        raise InvalidInputError(
+            f"{', '.join(hosted_names)} would inspect and also read models, and so read every masked update; "
+            "neutral inspectors prevent that, and aggregation.accept_reading_inspectors = true accepts it"
+        )
+    inspectors = (replace(item, state="active", sequence=0) for item in registered)
+    return tuple(sorted(inspectors, key=lambda item: item.name))
+
+
 def assemble_draft(
-    organizations: Sequence[Member | Auditor], settings: ConsortiumSettings, spec: AdapterSpec, model: Buffer
+    organizations: Sequence[Organization], settings: ConsortiumSettings, spec: AdapterSpec, model: Buffer
 ) -> Genesis:
     """Return a genesis without group keys. It uses no secret. `model` is model 0's payload."""
-    check_unique("name", ((f"public file {item.name!r}", item.name) for item in organizations))
+    check_unique(
+        "name",
+        ((f"public file {item.name!r}", (item.name, get_public_file_name(item))) for item in organizations),
+    )
     members = _build_members(
         settings.members, {item.name: item for item in organizations if isinstance(item, Member)}
     )
@@ -120,7 +150,7 @@ def assemble_draft(
     if not auditors:
         raise InvalidInputError("expected the public file of at least one auditor")
     rounds, aggregation = settings.rounds, settings.aggregation
-    members_aggregate = aggregation.aggregators == "members"
+    members_aggregate = settings.aggregators == "members"
     candidates = [item for item in members if item.is_serving_trainer or not members_aggregate]
     aggregators = choose_aggregators(
         settings, {item.name: item.region for item in candidates if item.aggregator}
@@ -142,12 +172,17 @@ def assemble_draft(
             rounds.min_updates or compute_default_min_updates(role_counts["trainer"]),
             rounds.key_rotation_rounds,
             float(rounds.min_weight_share),
+            aggregation.privacy,
+            aggregation.initial_bound and float(aggregation.initial_bound),
+            aggregation.replayer or (auditors[0].name if aggregation.privacy == "masked" else None),
         ),
         storage=choose_storage(members, settings.storage),
         group_keys=(),
         version=LEDGER_VERSION,
         members_aggregate=members_aggregate,
     ).replace_task(plan=settings.plan.list_entries())
+    inspectors = [item for item in organizations if isinstance(item, Inspector)]
+    config = config.replace_tasks(inspectors=_build_inspectors(aggregation, inspectors))
     check_config(config)
     # A smaller min_updates is an explicit choice, whose consequence the summary states to every signer.
     exposure = compute_exposure(config, max(config.rounds.min_updates, MIN_PRIVATE_INPUT_COUNT))
@@ -167,7 +202,7 @@ def assemble_draft(
     )
 
 
-def _check_own_entry(genesis: Genesis, home: Home) -> Member | Auditor:
+def _check_own_entry(genesis: Genesis, home: Home) -> Organization:
     """Return the home's entry, which must equal its public file but for weight, link rate and node ids."""
     expected = read_public_file(home.directory / PUBLIC_FILE_NAME)
     entry = next((item for item in genesis.config.organizations if item.name == home.name), None)
@@ -180,6 +215,9 @@ def _check_own_entry(genesis: Genesis, home: Home) -> Member | Auditor:
     for field in entry.__struct_fields__:
         if getattr(comparable, field) != getattr(expected, field):
             raise IntegrityError(f"{field} of {home.name} in the genesis differs from its public file")
+    inspector, path = genesis.config.active_inspectors.get(home.name), home.directory / INSPECTOR_FILE_NAME
+    if inspector and not inspector.is_neutral and (not path.exists() or inspector != read_public_file(path)):
+        raise IntegrityError(f"the inspector of {home.name} in the genesis differs from {path}")
     return entry
 
 
@@ -191,7 +229,9 @@ def add_group_keys(draft: Genesis, home: Home) -> Genesis:
     """Generate generation 0 of both group secrets, which exist afterwards only wrapped to their readers."""
     check_config(draft.config)
     if not isinstance(_check_own_entry(draft, home), Auditor):
-        raise InvalidInputError(f"{home.name} is a member; expected an auditor, who may read every update")
+        raise InvalidInputError(
+            f"{home.name} is no auditor; expected an auditor, who may know both group keys"
+        )
     if draft.config.group_keys:
         raise InvalidInputError("the draft already has group keys")
     group_keys = [
@@ -200,7 +240,7 @@ def add_group_keys(draft: Genesis, home: Home) -> Genesis:
     return replace(draft, config=replace(draft.config, group_keys=tuple(group_keys)))
 
 
-def _check_group_keys(config: Config, entry: Member | Auditor, home: Home) -> None:
+def _check_group_keys(config: Config, entry: Organization, home: Home) -> None:
     if [(key.group, key.generation) for key in config.group_keys] != [(group, 0) for group in GROUPS]:
         raise InvalidInputError("expected generation 0 of both group keys: run `fedvault found keys` first")
     for group_key in config.group_keys:
@@ -253,7 +293,7 @@ def approve_genesis(genesis: Genesis, home: Home) -> Approval:
     check_config(genesis.config)
     entry = _check_own_entry(genesis, home)
     if not isinstance(entry, Member):
-        raise InvalidInputError(f"{home.name} is an auditor; only members approve the genesis")
+        raise InvalidInputError(f"{home.name} is an {home.identity.kind}; only members approve the genesis")
     _check_group_keys(genesis.config, entry, home)
     return sign_genesis(genesis, home)
 

@@ -46,7 +46,7 @@ def choose_aggregators(settings: ConsortiumSettings, candidate_regions: Mapping[
         for entry in settings.members
         if entry.name in candidate_regions and entry.allows_role("aggregator")
     ]
-    if (names := settings.aggregation.aggregators) is None:
+    if (names := settings.aggregators) is None:
         return tuple(entry.name for entry in settings.members if "aggregator" in (entry.roles or ())) or (
             _spread_aggregators({entry.name: candidate_regions[entry.name] for entry in candidates})
         )

@@ -13,16 +13,19 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import MAX_SHARD_COUNT
 from fedvault.formats.config import (
     DEFAULT_KEY_ROTATION_ROUNDS,
+    DEFAULT_PRIVACY,
     MAX_AGGREGATOR_MACHINES,
     MEMBER_ROLES,
     Document,
     MemberRole,
     Positive,
+    Privacy,
     Rule,
     Seconds,
     Share,
 )
 from fedvault.formats.encoding import Name, Text
+from fedvault.formats.masking import MAX_NORM, MIN_NORM
 from fedvault.formats.plans import Plan
 from fedvault.ledger.config_rules import check_name, check_unique
 from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
@@ -52,6 +55,11 @@ class AggregationSettings(Document, frozen=True):
     aggregators: tuple[Name, ...] | Literal["members"] | None = None
     threshold: Positive | None = None
     accept_exposed_updates: bool = False
+    privacy: Privacy = DEFAULT_PRIVACY
+    inspectors: tuple[Name, ...] | None = None
+    accept_reading_inspectors: bool = False
+    initial_bound: Annotated[float, Meta(ge=MIN_NORM, le=MAX_NORM)] | None = None
+    replayer: Name | None = None
 
 
 class StorageSettings(Document, frozen=True):
@@ -95,6 +103,18 @@ class ConsortiumSettings(Document, frozen=True):
     storage: StorageSettings = StorageSettings()
     governance: GovernanceSettings = GovernanceSettings()
 
+    @property
+    def aggregators(self) -> tuple[str, ...] | Literal["members"] | None:
+        """`aggregation.aggregators`. Masked rounds default to "members" if no `roles` name an aggregator."""
+        has_named_role = any("aggregator" in (entry.roles or ()) for entry in self.members)
+        if (
+            self.aggregation.aggregators is None
+            and self.aggregation.privacy == "masked"
+            and not has_named_role
+        ):
+            return "members"
+        return self.aggregation.aggregators
+
 
 _ROLES_BY_KEY = {"weight": "trainer", "storage_nodes": "storage", "aggregator_machines": "aggregator"}
 
@@ -127,6 +147,12 @@ def convert_settings(table: dict[str, Any]) -> ConsortiumSettings:
     for key, name in names.items():
         check_name(name, key)
     check_unique("value", ((f"{key} ({name!r})", name.lower()) for key, name in names.items()))
+    inspectors = settings.aggregation.inspectors or ()
+    for name in inspectors:
+        check_name(name, "an entry of aggregation.inspectors")
+    check_unique(
+        "value", ((f"aggregation.inspectors[{i}]", name.lower()) for i, name in enumerate(inspectors))
+    )
     for index, member in enumerate(settings.members):
         _check_roles(member, f"members[{index}].")
     return settings

@@ -10,7 +10,7 @@ from msgspec.structs import asdict, replace
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Code
-from fedvault.formats.config import MEMBER_ROLES, Config, Group, Member
+from fedvault.formats.config import MEMBER_ROLES, Auditor, Config, Group, Member
 from fedvault.formats.plans import Plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.founding.settings import ConsortiumSettings
@@ -174,7 +174,7 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
         if isinstance(item, Member):
             weight = take_weight(item.name) if "trainer" in item.roles else 1
             changes.append(formats.AddMember(replace(item, weight=weight)))
-        else:
+        elif isinstance(item, Auditor):
             changes.append(formats.AddAuditor(item))
     changes += [formats.SetState(name, "active") for name in draft.reinstated]
     for change in _list_role_changes(draft):

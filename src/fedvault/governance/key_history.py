@@ -64,7 +64,8 @@ def _has_auditor_key(session: Session, config: Config) -> bool:
     return (
         home.identity.kind == "auditor"
         and home.get_key_path("decryption").exists()
-        and get_organization(config, home.name).decryption_key in home.list_public_keys("decryption")
+        and get_public_keys(get_organization(config, home.name))["decryption"]
+        in home.list_public_keys("decryption")
     )
 
 

@@ -118,7 +118,7 @@ def _promote_key(home: Home, key_name: str, public_key: bytes | None) -> None:
 
 def load_admin_key(home: Home, config: Config) -> SigningKey:
     """Raise RefusedError unless the home has the admin key that `config` names."""
-    public_key = get_organization(config, home.name).admin_key
+    public_key = get_organization(config, home.name).admin_key or b""
     key = home.load_signing_key("admin", public_key)
     if key.public_key != public_key:
         raise RefusedError(f"{home.get_key_path('admin')} lacks the admin key in force, {public_key.hex()}")

@@ -30,7 +30,7 @@ logger = logging.getLogger(__name__)
 class HomeIdentity(Document, frozen=True):
     version: Literal[1]
     name: Name
-    kind: Literal["member", "auditor"]
+    kind: Literal["member", "auditor", "inspector"]
 
 
 def read_json_file(path: Path, value_type: type[T]) -> T:
@@ -62,8 +62,8 @@ class Home:
 
     `NAME.key` in `key_directory` has a list of secrets; the last is the current one.
 
-    Key names: admin, submit, client, decryption, validator, storage-N, aggregator, aggregator-decryption.
-    A machine needs only the keys of what it runs.
+    Key names: admin, submit, client, decryption, validator, storage-N, aggregator, aggregator-decryption,
+    inspector, monitor. A machine needs only the keys of what it runs.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -72,7 +72,7 @@ class Home:
         if not (directory / IDENTITY_FILE_NAME).exists():
             raise InvalidInputError(
                 f"{directory} has no {IDENTITY_FILE_NAME}, expected a home: a directory from "
-                "`fedvault found`, or members/NAME or auditors/NAME in a local cluster's directory"
+                "`fedvault found`, or members/NAME, auditors/NAME or inspectors/NAME in a local cluster"
             )
         self.identity = read_json_file(directory / IDENTITY_FILE_NAME, HomeIdentity)
         self.name = self.identity.name

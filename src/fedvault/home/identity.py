@@ -13,8 +13,10 @@ from fedvault.formats.config import (
     Auditor,
     Document,
     Endpoint,
+    Inspector,
     Member,
     MemberRole,
+    Organization,
     StorageNode,
 )
 from fedvault.formats.encoding import ZERO_DIGEST, Name, Signature, Tag
@@ -31,17 +33,19 @@ from fedvault.home.directory import (
 )
 from fedvault.home.unused_validator_key import mark_validator_key_unused
 from fedvault.ledger.config_rules import check_name
-from fedvault.ledger.governance_changes import get_public_keys
+from fedvault.ledger.governance_changes import INSPECTOR_KEY_NAME, get_public_keys
 from fedvault.runtime.files import populate_directory
 
 PUBLIC_FILE_NAME = "public.json"
+# The public file of the inspector that a member or an auditor runs.
+INSPECTOR_FILE_NAME = "public-inspector.json"
 MAX_REGION_LENGTH = 96
 
 
 class PublicFile(Document, frozen=True):
     """The public keys and addresses that an organization publishes in order to join.
 
-    Exactly one of `member` and `auditor` is set. The genesis replaces its weight, link rate and node ids.
+    Exactly one of the last three fields is set. The genesis replaces a weight, link rate and node ids.
 
     `proofs` maps the name of each signing key to that key's POSSESSION signature of the organization, so
     nobody can register a key that it does not hold, or change an address in transit.
@@ -51,15 +55,16 @@ class PublicFile(Document, frozen=True):
     proofs: dict[Name, Signature]
     member: Member | None = None
     auditor: Auditor | None = None
+    inspector: Inspector | None = None
 
 
-def list_signing_keys(organization: Member | Auditor) -> dict[str, bytes]:
+def list_signing_keys(organization: Organization) -> dict[str, bytes]:
     """Return the organization's Ed25519 public keys, by key name."""
     keys = get_public_keys(organization)
     return {name: key for name, key in keys.items() if key and not name.endswith("decryption")}
 
 
-def list_decryption_keys(organization: Member | Auditor) -> dict[str, bytes]:
+def list_decryption_keys(organization: Organization) -> dict[str, bytes]:
     """Return the organization's X25519 public keys, by key name."""
     keys = get_public_keys(organization)
     return {name: key for name, key in keys.items() if key and name.endswith("decryption")}
@@ -79,16 +84,23 @@ def _create_key(home: Home, key_name: str, passphrase: bytes | None = None) -> b
     return derive_public_key(key_name, home.create_secret(key_name, passphrase))
 
 
-def write_public_file(home: Home, organization: Member | Auditor) -> None:
+def get_public_file_name(organization: Organization) -> str:
+    is_hosted = isinstance(organization, Inspector) and not organization.is_neutral
+    return INSPECTOR_FILE_NAME if is_hosted else PUBLIC_FILE_NAME
+
+
+def write_public_file(home: Home, organization: Organization) -> None:
     proofs = {
         key_name: home.load_signing_key(key_name).sign(Tag.POSSESSION, ZERO_DIGEST, organization)
         for key_name in list_signing_keys(organization)
     }
     if isinstance(organization, Member):
         public_file = PublicFile(1, proofs, member=organization)
-    else:
+    elif isinstance(organization, Auditor):
         public_file = PublicFile(1, proofs, auditor=organization)
-    write_json_file(home.directory / PUBLIC_FILE_NAME, public_file)
+    else:
+        public_file = PublicFile(1, proofs, inspector=organization)
+    write_json_file(home.directory / get_public_file_name(organization), public_file)
 
 
 def create_member_home(
@@ -160,12 +172,43 @@ def create_auditor_home(directory: Path, name: str, passphrase: bytes | None = N
     return auditor
 
 
-def read_public_file(path: Path) -> Member | Auditor:
+def create_inspector_home(
+    directory: Path, name: str, address: str, passphrase: bytes | None = None
+) -> Inspector:
+    """Create a neutral inspector's home and its PUBLIC_FILE_NAME. `directory` must be absent or empty."""
+    check_server_address(address)
+    with _stage_home(directory, HomeIdentity(1, name, "inspector")) as home:
+        inspector = Inspector(
+            name,
+            Endpoint(address, _create_key(home, INSPECTOR_KEY_NAME)),
+            admin_key=_create_key(home, "admin", passphrase),
+            client_key=_create_key(home, "client"),
+        )
+        write_public_file(home, inspector)
+    return inspector
+
+
+def create_hosted_inspector(home: Home, address: str) -> Inspector:
+    """Add an inspector's key and INSPECTOR_FILE_NAME to the home of a member or an auditor."""
+    check_server_address(address)
+    if home.identity.kind == "inspector":
+        raise InvalidInputError(f"{home.directory} is already the home of the inspector {home.name}")
+    if home.get_key_path(INSPECTOR_KEY_NAME).exists():
+        public_key = home.list_public_keys(INSPECTOR_KEY_NAME)[-1]
+    else:
+        public_key = _create_key(home, INSPECTOR_KEY_NAME)
+    inspector = Inspector(home.name, Endpoint(address, public_key))
+    write_public_file(home, inspector)
+    return inspector
+
+
+def read_public_file(path: Path) -> Organization:
     """Return the organization. Raise InvalidInputError unless each of its signing keys has signed it."""
     public_file = read_json_file(path, PublicFile)
-    organization = public_file.member or public_file.auditor
-    if organization is None or (public_file.member and public_file.auditor):
-        raise InvalidInputError(f"{path}: expected exactly one of the keys member and auditor")
+    entries = [item for item in (public_file.member, public_file.auditor, public_file.inspector) if item]
+    if len(entries) != 1:
+        raise InvalidInputError(f"{path}: expected exactly one of the keys member, auditor and inspector")
+    organization = entries[0]
     if isinstance(organization, Member):
         node_names = [node.name for node in organization.storage_nodes]
         expected = [f"{organization.name}-storage-{index}" for index in range(len(node_names))]

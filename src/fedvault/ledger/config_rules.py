@@ -10,17 +10,28 @@ from nacl.exceptions import CryptoError
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import Code
-from fedvault.formats.config import MEMBER_ROLES, Auditor, Config, Endpoint, Member, StorageParameters
+from fedvault.formats.config import (
+    MEMBER_ROLES,
+    Config,
+    Endpoint,
+    Inspector,
+    Member,
+    Organization,
+    StorageParameters,
+)
+from fedvault.formats.masking import MAX_TRAINER_COUNT, MIN_TRAINER_COUNT
 from fedvault.formats.plans import merge_plan
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.signatures import is_public_key_valid
 from fedvault.formats.statements import MAX_MEMBER_COUNT
-from fedvault.formats.thresholds import compute_majority, compute_min_threshold
+from fedvault.formats.thresholds import compute_majority, compute_min_masked_updates, compute_min_threshold
 
 MIN_VALIDATOR_COUNT = 4
 # MAX_MEMBER_COUNT bounds the lists in records, and so the members in each role.
 MAX_ORGANIZATION_COUNT = 2 * MAX_MEMBER_COUNT
 MAX_ORGANIZATION_NAME_LENGTH = 64
+MAX_INSPECTOR_COUNT = 5
+MASKED_RULES = ("clipped_mean", "scaled_clipped_mean")
 
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
 _ADDRESS_PATTERN = re.compile(r"([A-Za-z0-9][A-Za-z0-9._-]{0,252}|\[[0-9A-Fa-f:.]{2,45}\]):([1-9][0-9]{0,4})")
@@ -113,19 +124,21 @@ def count_surviving_slots(config: Config, storage: StorageParameters) -> int:
     return min(list_surviving_slots(config, storage))
 
 
-def _list_signing_keys(owner: Member | Auditor) -> Iterator[tuple[str, bytes]]:
-    yield f"admin_key of {owner.name}", owner.admin_key
-    yield f"client_key of {owner.name}", owner.client_key
-    if owner.monitor_key is not None:
-        yield f"monitor_key of {owner.name}", owner.monitor_key
+def _list_signing_keys(owner: Organization) -> Iterator[tuple[str, bytes]]:
+    for field in ("admin_key", "client_key", "monitor_key"):
+        if (key := getattr(owner, field)) is not None:
+            yield f"{field} of {owner.name}", key
+    if isinstance(owner, Inspector):
+        yield f"the inspector key of {owner.name}", owner.endpoint.public_key
     if isinstance(owner, Member):
         yield from ((f"the key of {name}", item.public_key) for name, item in _list_keyed_endpoints(owner))
         if owner.submit_key is not None:
             yield f"submit_key of {owner.name}", owner.submit_key
 
 
-def _list_encryption_keys(owner: Member | Auditor) -> Iterator[tuple[str, bytes]]:
-    yield f"decryption_key of {owner.name}", owner.decryption_key
+def _list_encryption_keys(owner: Organization) -> Iterator[tuple[str, bytes]]:
+    if not isinstance(owner, Inspector):
+        yield f"decryption_key of {owner.name}", owner.decryption_key
     if isinstance(owner, Member) and owner.aggregator:
         yield f"decryption_key of {owner.name}-aggregator", owner.aggregator.decryption_key
 
@@ -146,8 +159,12 @@ def _check_roles(member: Member) -> None:
     _require("storage" in roles or not has_active_node, key, roles, "storage, since it has active nodes")
 
 
-def _check_organization(owner: Member | Auditor) -> None:
-    check_name(owner.name, "the name of a member or auditor")
+def _check_organization(owner: Organization) -> None:
+    if isinstance(owner, Inspector):
+        check_name(owner.name, "the name of an inspector")
+        check_address(owner.endpoint.address, f"the address of {owner.process_name}")
+    else:
+        check_name(owner.name, "the name of a member or auditor")
     if isinstance(owner, Member):
         _check_roles(owner)
         region = owner.region
@@ -167,6 +184,7 @@ def _check_organization(owner: Member | Auditor) -> None:
 def _check_names(config: Config) -> None:
     names = [member.name for member in config.members] + [auditor.name for auditor in config.auditors]
     names += [name for member in config.members for name, _ in list_endpoints(member)]
+    names += [item.process_name for item in config.tasks.inspectors]
     check_unique("name", ((repr(name), name.lower()) for name in names))
     # Two spellings of one region would count as independent failure domains.
     regions = sorted({member.region for member in config.members})
@@ -175,12 +193,15 @@ def _check_names(config: Config) -> None:
     check_unique("node_id", ((node.name, node.node_id) for node in nodes))
 
 
+def _list_key_owners(config: Config) -> list[Organization]:
+    return [*config.members, *config.auditors, *config.tasks.inspectors]
+
+
 def _check_organizations(config: Config, previous: Config | None) -> None:
-    owners = config.organizations
-    earlier_owners = previous.organizations if previous else []
-    checked_owners = {owner.name: owner for owner in earlier_owners}
+    owners = _list_key_owners(config)
+    checked_ids = set(map(id, _list_key_owners(previous))) if previous else set()
     for owner in owners:
-        if owner is not checked_owners.get(owner.name):
+        if id(owner) not in checked_ids:
             _check_organization(owner)
     _check_names(config)
     distinct_keys = [entry for owner in owners for entry in _list_signing_keys(owner)]
@@ -188,7 +209,9 @@ def _check_organizations(config: Config, previous: Config | None) -> None:
     # genesis, a member could block another's change by taking the value first.
     if previous is None:
         distinct_keys += [entry for owner in owners for entry in _list_encryption_keys(owner)]
-        check_unique("address", (entry for item in config.members for entry in _list_used_addresses(item)))
+        addresses = [entry for item in config.members for entry in _list_used_addresses(item)]
+        addresses += [(item.process_name, item.endpoint.address.lower()) for item in config.tasks.inspectors]
+        check_unique("address", addresses)
     check_unique("public key", distinct_keys)
 
 
@@ -210,6 +233,45 @@ def _check_aggregators(aggregators: Sequence[str], config: Config) -> None:
     _check_range("aggregation.threshold", config.aggregator_threshold, minimum, count)
 
 
+def _check_inspectors(config: Config) -> None:
+    key, names = "aggregation.inspectors", list(config.active_inspectors)
+    _require(config.version >= 4 or not config.tasks.inspectors, key, names, "none before ledger version 4")
+    _require(len(names) <= MAX_INSPECTOR_COUNT, key, names, f"at most {MAX_INSPECTOR_COUNT} names")
+    hosts = {item.name: item.state for item in config.organizations if not isinstance(item, Inspector)}
+    for item in config.tasks.inspectors:
+        if item.is_neutral:
+            is_valid = item.client_key is not None
+        else:
+            is_hosted = item.name in hosts and (item.state == "removed" or hosts[item.name] != "removed")
+            is_valid = is_hosted and item.client_key is None and item.monitor_key is None
+        expected = "a member, an auditor, or a neutral organization with an admin key and a client key"
+        _require(is_valid, f"an entry of {key}", item.name, expected)
+
+
+def _check_privacy(config: Config) -> None:
+    suffix, rounds, trainer_count = describe_task(config.task.name), config.rounds, len(config.trainers)
+    if not config.is_masked:
+        for key, value in (("initial_bound", rounds.initial_bound), ("replayer", rounds.replayer)):
+            _require(value is None, f"aggregation.{key}{suffix}", value, 'none without privacy = "masked"')
+        return
+
+    def require(condition: object, key: str, value: object, expected: str) -> None:
+        _require(condition, key + suffix, value, f'{expected} in masked rounds, or privacy = "plaintext"')
+
+    require(config.version >= 4, "the ledger version", config.version, "at least 4")
+    require(config.rule in MASKED_RULES, "aggregation.rule", config.rule, " or ".join(MASKED_RULES))
+    is_in_range = MIN_TRAINER_COUNT <= trainer_count <= MAX_TRAINER_COUNT
+    expected = f"{MIN_TRAINER_COUNT} to {MAX_TRAINER_COUNT}"
+    require(is_in_range, "the count of active participants", trainer_count, expected)
+    minimum = compute_min_masked_updates(trainer_count)
+    require(rounds.min_updates >= minimum, "rounds.min_updates", rounds.min_updates, f"at least {minimum}")
+    require(config.active_inspectors, "aggregation.inspectors", [], "at least one inspector")
+    # The replayer may be suspended or leave later. Its absence then raises an alert, and blocks no change.
+    replayers = {item.name for item in config.auditors} | config.members_by_name.keys()
+    is_known = rounds.replayer is None or rounds.replayer in replayers
+    _require(is_known, f"aggregation.replayer{suffix}", rounds.replayer, "an auditor or a member")
+
+
 def _check_counts(config: Config) -> None:
     members = [member for member in config.members if member.state != "removed"]
     key = "the member count" if len(members) == len(config.validators) else "the validator count"
@@ -227,6 +289,7 @@ def has_committee(config: Config) -> bool:
 def _check_task(config: Config) -> None:
     suffix, rounds, trainer_count = describe_task(config.task.name), config.rounds, len(config.trainers)
     _check_range(f"the count of active participants{suffix}", trainer_count, 1, MAX_MEMBER_COUNT)
+    _check_privacy(config)
     if merge_plan((), config.task.plan) != config.task.plan:
         raise InvalidInputError(f"expected a plan{suffix} with distinct entries, sorted by name")
     is_known = config.version >= 3 or config.rule != "scaled_clipped_mean"
@@ -256,6 +319,7 @@ def check_config(config: Config, previous: Config | None = None) -> None:
     _check_counts(config)
     _check_organizations(config, previous)
     _check_aggregators(config.aggregators, config)
+    _check_inspectors(config)
     voter_count = len(config.voters)
     _check_range(
         "governance.threshold", config.governance_threshold, compute_majority(voter_count), voter_count

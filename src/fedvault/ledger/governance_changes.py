@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import count
-from typing import TypeAlias, TypeVar
+from typing import TypeVar
 
 from msgspec.structs import asdict, replace
 
@@ -16,18 +16,20 @@ from fedvault.formats.config import (
     Config,
     Document,
     Endpoint,
+    Inspector,
     Member,
     RoundParameters,
     StorageNode,
 )
+from fedvault.formats.config import Organization as Organization
 from fedvault.formats.thresholds import compute_default_grace
 from fedvault.ledger import task_changes
 
-Organization: TypeAlias = Member | Auditor
 D = TypeVar("D", bound=Document)
 
 MAX_NODES_PER_MEMBER = 64
 AGGREGATOR_DECRYPTION_KEY_NAME = "aggregator-decryption"
+INSPECTOR_KEY_NAME = "inspector"
 # An organization has this key only once it has set one.
 MONITOR_KEY_NAME = "monitor"
 
@@ -35,7 +37,7 @@ _KEY_FIELDS = {name: f"{name}_key" for name in ("admin", "submit", "client", "de
 
 
 def get_organization(config: Config, name: str) -> Organization:
-    """Return the member or auditor `name`, in any state."""
+    """Return the member, auditor or neutral inspector `name`, in any state."""
     for organization in config.organizations:
         if organization.name == name:
             return organization
@@ -44,6 +46,9 @@ def get_organization(config: Config, name: str) -> Organization:
 
 def put_organization(config: Config, organization: Organization) -> Config:
     name = organization.name
+    if isinstance(organization, Inspector):
+        inspectors = (organization if item.name == name else item for item in config.tasks.inspectors)
+        return config.replace_tasks(inspectors=tuple(inspectors))
     if isinstance(organization, Member):
         return replace(config, members=tuple(organization if m.name == name else m for m in config.members))
     return replace(config, auditors=tuple(organization if a.name == name else a for a in config.auditors))
@@ -51,6 +56,8 @@ def put_organization(config: Config, organization: Organization) -> Config:
 
 def get_endpoints(organization: Organization) -> dict[str, Endpoint]:
     """Return the servers by process, which is also the name of the process's key."""
+    if isinstance(organization, Inspector):
+        return {INSPECTOR_KEY_NAME: organization.endpoint}
     if not isinstance(organization, Member):
         return {}
     endpoints = {"validator": organization.validator} if organization.validator else {}
@@ -163,7 +170,7 @@ def _edit_organization(config: Config, change: formats.EditOrganization, node_id
     return put_organization(config, replace(organization, sequence=organization.sequence + 1))
 
 
-def _add_organization(config: Config, organization: Organization, node_ids: Iterator[int]) -> Config:
+def _add_organization(config: Config, organization: Member | Auditor, node_ids: Iterator[int]) -> Config:
     if organization.name in (*config.members_by_name, *(auditor.name for auditor in config.auditors)):
         raise InvalidInputError(f"the name {organization.name!r} is already registered")
     organization = replace(organization, state="active", sequence=0)

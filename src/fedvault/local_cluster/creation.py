@@ -5,22 +5,28 @@ from itertools import count
 from pathlib import Path
 
 from fedvault.errors import InvalidInputError
-from fedvault.formats.config import MEMBER_ROLES, Member
+from fedvault.formats.config import MEMBER_ROLES, Config, Inspector, Member
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.spec import AdapterSpec
 from fedvault.founding import ceremony
 from fedvault.founding.settings import ROLE_NAMES, ConsortiumSettings, MemberSettings
 from fedvault.home.directory import GENESIS_FILE_NAME, Home, write_json_file
-from fedvault.home.identity import create_auditor_home, create_member_home
+from fedvault.home.identity import (
+    create_auditor_home,
+    create_hosted_inspector,
+    create_inspector_home,
+    create_member_home,
+)
 from fedvault.ledger.config_rules import MIN_VALIDATOR_COUNT
-from fedvault.local_cluster.directory import CLUSTER_FILE_NAME, ClusterDirectory, Process
+from fedvault.local_cluster.directory import AUDITOR_NAME, CLUSTER_FILE_NAME, ClusterDirectory, Process
 from fedvault.local_cluster.ports import HOST, MAX_PORT_COUNT
 from fedvault.runtime.files import populate_directory
 from fedvault.services.owner_marker import UNUSED_KEY_FILE_NAME, DirectoryOwner, write_marker
 
 REGION_COUNT = 6
 DEFAULT_STORAGE_NODE_COUNT = 4
+NEUTRAL_REGION = "neutral"
 
 
 def create_default_settings(member_count: int, trainer_count: int = 0) -> ConsortiumSettings:
@@ -51,9 +57,16 @@ def assign_regions(settings: ConsortiumSettings) -> dict[str, str]:
     }
 
 
+def list_inspector_names(settings: ConsortiumSettings) -> tuple[str, ...]:
+    """Return `aggregation.inspectors`. The default of masked rounds is 3 neutrals, or 1 below 10 members."""
+    if settings.aggregation.inspectors is not None or settings.aggregation.privacy != "masked":
+        return settings.aggregation.inspectors or ()
+    return tuple(f"inspector-{index}" for index in range(3 if len(settings.members) >= 10 else 1))
+
+
 def count_ports(settings: ConsortiumSettings) -> int:
     """Return the number of servers that the members' roles allow, each of which has a port."""
-    port_count = sum(map(_count_member_ports, settings.members))
+    port_count = sum(map(_count_member_ports, settings.members)) + len(list_inspector_names(settings))
     if len(settings.members) < MIN_VALIDATOR_COUNT:
         raise InvalidInputError(
             f"the member count is {len(settings.members)}, expected at least {MIN_VALIDATOR_COUNT}"
@@ -105,6 +118,19 @@ def list_processes(member: Member, *, is_aggregator: bool) -> list[Process]:
     return processes
 
 
+def create_local_inspector(cluster: ClusterDirectory, name: str, address: str) -> Inspector:
+    """Add an inspector to the home of the member or auditor `name`, or else create a neutral one's home."""
+    if cluster.get_home(name).exists():
+        return create_hosted_inspector(Home(cluster.get_home(name)), address)
+    return create_inspector_home(cluster.get_inspector_home(name), name, address)
+
+
+def build_inspector_process(config: Config, inspector: Inspector) -> Process:
+    member = config.members_by_name.get(inspector.name)
+    region = member.region if member else NEUTRAL_REGION
+    return Process(inspector.process_name, "inspector", inspector.name, region, inspector.endpoint.address)
+
+
 def create_cluster(
     directory: Path,
     settings: ConsortiumSettings,
@@ -113,11 +139,13 @@ def create_cluster(
     base_port: int,
     hosts: Sequence[str] = (),
     aggregator_hosts: Mapping[str, Sequence[str]] | None = None,
+    inspector_hosts: Mapping[str, str] | None = None,
 ) -> Genesis:
     """Write a cluster to `directory`, which must be absent or empty. `model` is model 0's payload.
 
     `hosts` has each member's host name, if the members do not all run on this machine.
     `aggregator_hosts` has the host of each aggregator machine by member, if it is not the member's host.
+    `inspector_hosts` has an inspector's host by name, if it is neither its member's host nor this machine.
     """
     last_base_port = 2**16 - count_ports(settings)
     if not 0 < base_port <= last_base_port:
@@ -140,8 +168,13 @@ def create_cluster(
                 )
             )
             port += _count_member_ports(entry)
-        auditor = create_auditor_home(cluster.auditor_home, cluster.auditor_home.name)
-        draft = ceremony.assemble_draft([*members, auditor], settings, spec, model)
+        auditor = create_auditor_home(cluster.auditor_home, AUDITOR_NAME)
+        hosts_by_name = {**dict(zip(regions, hosts, strict=False)), **(inspector_hosts or {})}
+        inspectors = [
+            create_local_inspector(cluster, name, f"{hosts_by_name.get(name, HOST)}:{port + index}")
+            for index, name in enumerate(list_inspector_names(settings))
+        ]
+        draft = ceremony.assemble_draft([*members, auditor, *inspectors], settings, spec, model)
         genesis = ceremony.add_group_keys(draft, Home(cluster.auditor_home))
         homes = [Home(cluster.get_member_home(member.name)) for member in members]
         approvals = [ceremony.sign_genesis(genesis, home) for home in homes]
@@ -157,6 +190,10 @@ def create_cluster(
                 # An installation checks every member's wrapped secret, which would take quadratic time.
                 write_json_file(home.directory / GENESIS_FILE_NAME, genesis_file)
             processes += list_processes(member, is_aggregator=member.name in genesis.config.aggregators)
+        for inspector in inspectors:
+            if inspector.is_neutral:
+                ceremony.install_genesis(genesis_file, Home(cluster.get_home(inspector.name)), None, None)
+            processes.append(build_inspector_process(genesis.config, inspector))
         for process in processes:
             if process.autostart:
                 cluster.get_data_directory(process.name).mkdir(0o700, exist_ok=True)

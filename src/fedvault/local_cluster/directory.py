@@ -24,10 +24,11 @@ class Process(Document, frozen=True):
     """One server of a local cluster.
 
     `address` is where the process listens. Without `autostart`, it starts only when it is named.
+    `member` is the name of its organization, which for an inspector may be an auditor or a neutral.
     """
 
     name: str
-    role: Literal["validator", "storage", "aggregator"]
+    role: Literal["validator", "storage", "aggregator", "inspector"]
     member: str
     region: str
     address: str
@@ -47,7 +48,8 @@ class ClusterFile(Document, frozen=True):
 class ClusterDirectory:
     """The directory of a local cluster.
 
-    Homes are in members/ and auditors/; each process has data/NAME/, logs/NAME.log and run/NAME.lock.
+    Homes are in members/, auditors/ and inspectors/. Each process has data/NAME/, logs/NAME.log and
+    run/NAME.lock.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -80,6 +82,14 @@ class ClusterDirectory:
 
     def get_member_home(self, member: str) -> Path:
         return self.directory / "members" / member
+
+    def get_inspector_home(self, name: str) -> Path:
+        return self.directory / "inspectors" / name
+
+    def get_home(self, name: str = AUDITOR_NAME) -> Path:
+        """Return the home of an auditor or a neutral inspector of that name, and otherwise a member's."""
+        paths = (self.directory / "auditors" / name, self.get_inspector_home(name))
+        return next((path for path in paths if path.exists()), self.get_member_home(name))
 
     def get_data_directory(self, name: str) -> Path:
         return self.directory / "data" / name

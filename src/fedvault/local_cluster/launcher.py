@@ -36,7 +36,7 @@ def _run_child(cluster: ClusterDirectory, process: Process, process_count: int, 
         if (link := cluster.get_namespace_link(process.name)).is_symlink():
             with open(link, "rb") as namespace:
                 set_namespace(namespace.fileno())
-        home = Home(cluster.get_member_home(process.member))
+        home = Home(cluster.get_home(process.member))
         data_directory = cluster.get_data_directory(process.name)
         run_service(
             ServiceOptions(

@@ -9,7 +9,7 @@ from fedvault.formats.thresholds import compute_quorum
 from fedvault.home.directory import Home
 from fedvault.ledger.config_rules import list_endpoints
 from fedvault.local_cluster.control import create_connection_pool
-from fedvault.local_cluster.creation import list_processes
+from fedvault.local_cluster.creation import build_inspector_process, list_processes
 from fedvault.local_cluster.directory import ClusterDirectory, Process
 from fedvault.network.sockets import parse_address
 from fedvault.remote.ledger_client import LedgerClient
@@ -53,6 +53,11 @@ def _list_local_processes(cluster: ClusterDirectory, config: Config, hosts: set[
             has_key = Home(home_directory).get_key_path(process.key_name).exists()
             if has_key and _get_host(process) in hosts:
                 yield replace(process, autostart=process.name in endpoints and not is_replaced)
+    for inspector in config.tasks.inspectors:
+        process, home_directory = build_inspector_process(config, inspector), cluster.get_home(inspector.name)
+        has_key = home_directory.is_dir() and Home(home_directory).get_key_path(process.key_name).exists()
+        if has_key and _get_host(process) in hosts:
+            yield replace(process, autostart=inspector.state == "active")
 
 
 def _get_host(process: Process) -> str:

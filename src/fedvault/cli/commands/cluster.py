@@ -2,6 +2,7 @@
 
 from contextlib import nullcontext
 from pathlib import Path
+from typing import Literal
 
 import click
 
@@ -36,6 +37,11 @@ def cluster() -> None:
 @base_model_option
 @click.option("--members", type=click.IntRange(4, 1000), help=f"Default: {DEFAULT_MEMBER_COUNT}.")
 @click.option("--config", type=INPUT_FILE, help="A TOML file with the members and parameters.")
+@click.option(
+    "--privacy",
+    type=click.Choice(["masked", "plaintext"]),
+    help="Whether updates are masked, in place of aggregation.privacy. Masks add neutral inspectors.",
+)
 @click.option("--base-port", type=click.IntRange(1, 65535), help="Default: a free range below 32000.")
 @offline_options
 def initialize_cluster(
@@ -45,9 +51,12 @@ def initialize_cluster(
     base_model: str | None,
     members: int | None,
     config: Path | None,
+    privacy: Literal["masked", "plaintext"] | None,
     base_port: int | None,
 ) -> None:
     """Create the genesis, homes and data directories in DIRECTORY."""
+    from msgspec.structs import replace
+
     from fedvault.cli.summary import summarize_genesis
     from fedvault.founding.settings import read_settings
     from fedvault.local_cluster.creation import count_ports, create_cluster, create_default_settings
@@ -56,6 +65,8 @@ def initialize_cluster(
     if members and config:
         raise click.UsageError("expected at most one of --members and --config")
     settings = read_settings(config) if config else create_default_settings(members or DEFAULT_MEMBER_COUNT)
+    if privacy:
+        settings = replace(settings, aggregation=replace(settings.aggregation, privacy=privacy))
     spec, payload = load_pinned_model(model, layout, base_model)
     with nullcontext(base_port) if base_port else reserve_ports(count_ports(settings)) as first_port:
         genesis = create_cluster(directory, settings, spec, payload, first_port)

@@ -1,0 +1,56 @@
+"""The founding of a local cluster with masked rounds."""
+
+import pytest
+
+from fedvault.adapters.reader import create_spec
+from fedvault.errors import InvalidInputError
+from fedvault.founding.settings import convert_settings
+from fedvault.home.directory import Home
+from fedvault.local_cluster.creation import create_cluster
+from fedvault.local_cluster.directory import ClusterDirectory
+from tests.cluster.harness import SMALL_MODEL
+
+
+def found_cluster(directory, member_count=4, rounds=None, **aggregation):
+    members = [{"name": f"member-{index:02}", "storage_nodes": 2} for index in range(member_count)]
+    table = {"members": members, "rounds": rounds or {}, "aggregation": {"privacy": "masked", **aggregation}}
+    return create_cluster(directory, convert_settings(table), *create_spec(SMALL_MODEL), 3000).config
+
+
+@pytest.mark.parametrize(("member_count", "inspector_count", "min_updates"), [(4, 1, 3), (10, 3, 7)])
+def test_masked_defaults(tmp_path, member_count, inspector_count, min_updates):
+    config = found_cluster(tmp_path, member_count)
+    names = [f"inspector-{index}" for index in range(inspector_count)]
+    assert config.is_masked and config.members_aggregate and list(config.active_inspectors) == names
+    assert (config.rounds.min_updates, config.rounds.replayer) == (min_updates, "auditor-0")
+    processes = ClusterDirectory(tmp_path).read_processes()
+    assert [item.name for item in processes if item.role == "inspector"] == names
+    home = Home(tmp_path / "inspectors" / "inspector-0")
+    assert home.genesis.config == config
+    roles = {
+        path.stem: config.identities[home.list_public_keys(path.stem)[0]].role
+        for path in home.key_directory.iterdir()
+    }
+    assert roles == {"admin": "admin", "client": "operator", "inspector": "inspector"}
+
+
+def test_member_and_auditor_inspect_only_with_an_accepted_risk(tmp_path):
+    names = ["member-01", "auditor-0", "neutral"]
+    with pytest.raises(
+        InvalidInputError, match=r"member-01, auditor-0 would inspect.*accept_reading_inspectors"
+    ):
+        found_cluster(tmp_path / "refused", inspectors=names)
+    found_cluster(tmp_path / "accepted", inspectors=names, accept_reading_inspectors=True)
+    cluster = ClusterDirectory(tmp_path / "accepted")
+    processes = [item for item in cluster.read_processes() if item.role == "inspector"]
+    assert [item.name for item in processes] == ["member-01-inspector", "auditor-0-inspector", "neutral"]
+    assert all(Home(cluster.get_home(item.member)).get_key_path("inspector").exists() for item in processes)
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [{"rule": "mean"}, {"rule": "trimmed_mean"}, {"rounds": {"min_updates": 2}}, {"inspectors": []}],
+)
+def test_settings_that_cannot_be_masked_name_plaintext(tmp_path, settings):
+    with pytest.raises(InvalidInputError, match='privacy = "plaintext"'):
+        found_cluster(tmp_path, **settings)
