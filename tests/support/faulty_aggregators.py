@@ -116,7 +116,7 @@ def include_revoked_input():
 
     @_forge_reports
     def forge(coordinator, report, sign):
-        view, decision = coordinator.view, coordinator.board.derive_decision()
+        view, decision = coordinator.view, coordinator.board.derive_decision(coordinator.inputs)
         if not (view.is_closed and decision and decision.inputs):
             return report
         revoked = [

@@ -161,9 +161,10 @@ def compute_overdue_seconds(genesis: Genesis, config: Config) -> float:
     definition, slice_counts = genesis.get_definition(config), Counter[Machine]()
     for partition in plan_partitions(genesis, config):
         slice_counts.update(dict.fromkeys(partition.committee, len(partition.slices)))
-    round_mbit = len(config.trainers) * definition.update_length * 8 / 10**6
+    shape = definition.masked_shape if config.is_masked else definition.update_shape
+    round_mbit = len(config.trainers) * shape.length * 8 / 10**6
     transfer_seconds = statistics.median(
-        round_mbit * count / definition.update_shape.slice_count / config.link_rates[machine.organization]
+        round_mbit * count / shape.slice_count / config.link_rates[machine.organization]
         for machine, count in slice_counts.items()
     )
     return OVERDUE_SECONDS + OVERDUE_TRANSFER_FACTOR * transfer_seconds

@@ -5,22 +5,26 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from fedvault.aggregation.measurements import assess_input
 from fedvault.aggregation.outcome import decide_outcome
 from fedvault.aggregation.partitions import Machine, Partition
+from fedvault.coordination.inputs import InputTable
+from fedvault.coordination.measurements import assess_input, assess_masked_input
 from fedvault.coordination.tally import Tally
 from fedvault.coordination.view import RoundView
-from fedvault.formats.aggregator_requests import PartitionReport, RoundReport, SignedManifest
+from fedvault.formats.aggregator_requests import PartitionReport, RoundReport, SignedFailure, SignedManifest
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import (
     AttestationEvidenceRecord,
     DecisionRecord,
     ExclusionRecord,
+    FailureReason,
+    FailureRecord,
     PartitionEvidenceRecord,
 )
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import AttestedManifest, Manifest, MemberSignature, MemberSignatures
 from fedvault.ledger.rounds import create_exclusion_claim
+from fedvault.masking.decision import decide_masked_round
 
 
 class ReportBoard:
@@ -32,6 +36,8 @@ class ReportBoard:
         self._decision_signatures: dict[Machine, bytes | None] = {}
         self._manifests: dict[Machine, SignedManifest | None] = {}
         self._holder_approvals: dict[Machine, tuple[bytes, ...]] = {}
+        self._failures: dict[Machine, SignedFailure | None] = {}
+        self._lacks_seeds: dict[Machine, bool] = {}
         self._tallies: dict[range, Tally] = {}
         # Each aggregator's keys during the round: a signature stays evidence after its key is replaced.
         self._keys: defaultdict[str, set[bytes]] = defaultdict(set)
@@ -53,6 +59,7 @@ class ReportBoard:
         self._decision_signatures[sender] = report.decision_signature
         self._manifests[sender] = report.signed_manifest
         self._holder_approvals[sender] = report.holder_approvals
+        self._failures[sender], self._lacks_seeds[sender] = report.signed_failure, report.lacks_seeds
         by_slices = {range(item.first_slice, item.end_slice): item for item in report.partitions}
         for partition in self._view.partitions:
             if sender not in partition.committee:
@@ -72,20 +79,56 @@ class ReportBoard:
             self._tallies[slices] = Tally(partition, view.threshold, view, self._partition_reports[slices])
         return self._tallies[slices]
 
-    def derive_decision(self) -> Manifest | None:
+    def derive_decision(self, inputs: InputTable) -> Manifest | None:
         """Return the decision for the current inputs, once every partition has agreed measurements."""
         view = self._view
         rows = [self.get_tally(partition).measurements.rows or b"" for partition in view.partitions]
         if view.members and not all(rows):
             return None
+        maskings = inputs.find_maskings(view.members) if view.is_masked else {}
+        if maskings is None:
+            return None
         by_partition = map(view.decode_measurements, rows) if view.members else ()
-        assessments = dict(zip(view.members, map(assess_input, zip(*by_partition, strict=True)), strict=True))
+        parts = dict(zip(view.members, zip(*by_partition, strict=True), strict=True))
+        if view.is_masked:
+            verdicts = {member: assess_masked_input(parts[member], maskings[member]) for member in parts}
+            return decide_masked_round(
+                view.round, view.round_config, view.mask_parameters, maskings, verdicts
+            )
+        assessments = {member: assess_input(parts[member]) for member in parts}
         return decide_outcome(view.round, view.round_config, assessments).create_manifest(None)
+
+    def _list_agreed_rows(self) -> list[tuple[bytes, int]]:
+        rows = (self.get_tally(partition).model.rows for partition in self._view.partitions)
+        return [self._view.decode_rows(item) for item in rows if item]
 
     def assemble_table(self) -> bytes | None:
         """Return the model's hash table, once every partition has agreed rows."""
-        rows = [self.get_tally(partition).model.rows or b"" for partition in self._view.partitions]
-        return b"".join(rows) if all(rows) else None
+        agreed = self._list_agreed_rows()
+        return b"".join(rows for rows, _ in agreed) if len(agreed) == len(self._view.partitions) else None
+
+    def add_square_sums(self) -> int:
+        """Return the total of the partitions of a masked round that have agreed rows."""
+        return sum(square_sum for _, square_sum in self._list_agreed_rows())
+
+    def has_committee_without_seeds(self) -> bool:
+        """Return whether the threshold of a partition without agreed rows has waited in vain for seeds."""
+        return any(self._lacks_seeds.values()) and any(
+            sum(self._lacks_seeds.get(machine, False) for machine in partition.committee)
+            >= self._view.threshold
+            and not self.get_tally(partition).model.rows
+            for partition in self._view.partitions
+        )
+
+    def create_failure_record(self, reason: FailureReason) -> FailureRecord | None:
+        view = self._view
+        offered = {
+            item.organization: signed.signature
+            for item in view.first_committee
+            if (signed := self._failures.get(item)) and signed.reason == reason
+        }
+        signatures = view.collect_signatures(Tag.ROUND_FAILURE, view.create_failure_claim(reason), offered)
+        return FailureRecord(view.round.round_id, reason, signatures) if signatures else None
 
     def create_decision_record(self, decision: Manifest) -> DecisionRecord | None:
         offered = {

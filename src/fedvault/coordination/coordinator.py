@@ -4,8 +4,9 @@
 | --- | --- | --- |
 | Read and measure | A partition's active machines; standbys as `standbys` says | The threshold agrees |
 | Sign the decision | The first committee | The ledger has a decision |
+| Fetch the seeds, if masked | Every machine | It has all of them |
 | Compute and attest | The first that have measured; all after a conflict or timeout | The threshold agrees |
-| Sign the manifest, and certify | The first committee | The round ends |
+| Sign the manifest or a failure, and certify | The first committee | The round ends |
 
 Safety rests on one rule: rows, chunks and manifests leave the machine only for the decision on the ledger.
 A tally only postpones work, because its reports may have reached no other machine, or name chunks that nobody
@@ -32,17 +33,20 @@ from fedvault.coordination.outbox import Outbox
 from fedvault.coordination.standbys import StandbyPolicy
 from fedvault.coordination.sums import RunningSum
 from fedvault.coordination.timers import Timers
+from fedvault.coordination.unmasking import Unmasking
 from fedvault.coordination.view import RoundView
 from fedvault.formats.aggregator_requests import (
     PartitionAttestation,
     PartitionReport,
     RoundReport,
+    SignedFailure,
     SignedManifest,
 )
 from fedvault.formats.encoding import Tag, compute_digest, encode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.model_requests import ModelTable
 from fedvault.formats.records import Record
+from fedvault.formats.round_records import FailureReason
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.statements import (
     ApprovedManifest,
@@ -103,6 +107,7 @@ class Coordinator:
         self._substitute_count = 0
         self._signatures: dict[tuple[Tag, bytes], bytes] = {}
         self.model_table: ModelTable | None = None
+        self.unmasking: Unmasking | None = None
         self._require_inputs()
 
     def _require_inputs(self) -> None:
@@ -118,7 +123,7 @@ class Coordinator:
             (item.members, item.round.unreadable_members) for item in (self.view, previous)
         )
         if inputs != previous_inputs:
-            self._decision, self._decision_digest = None, b""
+            self._decision, self._decision_digest, self.unmasking = None, b"", None
             for results in (self._measurements, self._compute_jobs, self._rows):
                 results.clear()
         self._require_inputs()
@@ -170,6 +175,27 @@ class Coordinator:
         """Whether the ledger has a decision, and it is the one that this machine works on."""
         link = self.view.state.decision
         return link is not None and link.digest == self._decision_digest
+
+    @property
+    def seeds(self) -> bytes | None:
+        """The ReleasedSeeds of a masked round's decision, once this machine has them."""
+        return self.unmasking.seeds if self.unmasking else None
+
+    @property
+    def _awaits_seeds(self) -> bool:
+        return self.view.is_masked and self.seeds is None and (self._has_model or not self.is_decided)
+
+    @property
+    def _failure(self) -> FailureReason | None:
+        return self.unmasking.find_failure(self.board) if self.unmasking else None
+
+    def _observe_unmasking(self, timers: Timers) -> None:
+        if self.unmasking is None and self._decision and self._awaits_seeds:
+            members = [item.member for item in self._decision.inputs]
+            if maskings := self.inputs.find_maskings(members):
+                self.unmasking = Unmasking(self.view.mask_parameters, maskings, timers.now)
+        if self.unmasking:
+            self.unmasking.observe_time(timers)
 
     @property
     def _manifest(self) -> Manifest | None:
@@ -227,6 +253,7 @@ class Coordinator:
             view.machine.machine_index,
             tuple(self._report_partition(item, failures) for item in view.own_partitions if view.is_final),
             measured_count=self._standbys.get_reported_count(view),
+            lacks_seeds=self.unmasking is not None and self.unmasking.is_timed_out,
         )
         if self._decision and view.is_final and view.machine in view.first_committee:
             report = replace(report, decision_signature=self._sign(Tag.DECISION, self._decision))
@@ -237,6 +264,9 @@ class Coordinator:
                     for count in range(1, self._substitute_count + 1)
                 )
                 report = replace(report, signed_manifest=signed, holder_approvals=approvals)
+            if reason := self._failure:
+                signature = self._sign(Tag.ROUND_FAILURE, view.create_failure_claim(reason))
+                report = replace(report, signed_failure=SignedFailure(reason, signature))
         self.board.add_report(view.machine, report)
         return report
 
@@ -266,14 +296,14 @@ class Coordinator:
         ):
             return None
         statements = tuple(map(self.inputs.get_statement, members))
-        return jobs.ComputePartition(slices, self._decision_digest, decision, statements)
+        return jobs.ComputePartition(slices, self._decision_digest, decision, statements, self.seeds)
 
     def _select_compute_job(self, partition: Partition) -> jobs.ComputePartition | None:
         """Return the job if this machine is to attest the partition, and has every valid input."""
         view, decision, slices = self.view, self._decision, partition.slices
         if decision is None or not self._has_model or (self._decision_digest, slices) in self._rows:
             return None
-        if self.inputs.get_partition(slices).missing:
+        if self._awaits_seeds or self.inputs.get_partition(slices).missing:
             return None
         tally, predecessors = (
             self.board.get_tally(partition),
@@ -290,13 +320,17 @@ class Coordinator:
             self._compute_jobs[slices] = self._create_compute_job(slices, decision)
         return self._compute_jobs[slices]
 
-    def _detect_overdue_partitions(self, timers: Timers) -> None:
+    def _is_attestation_overdue(self, timers: Timers) -> bool:
+        """The first call marks the time from which this machine could compute."""
         if self._decision_time is None:
             self._decision_time = timers.now
         own_seconds = max(self._last_result_time - self._decision_time, 0.0)
-        is_timed_out = not any(
-            map(self._select_compute_job, self.view.own_partitions)
-        ) and timers.has_reached(self._decision_time + 2 * own_seconds + ATTESTATION_SLACK_SECONDS)
+        return not any(map(self._select_compute_job, self.view.own_partitions)) and timers.has_reached(
+            self._decision_time + 2 * own_seconds + ATTESTATION_SLACK_SECONDS
+        )
+
+    def _detect_overdue_partitions(self, timers: Timers) -> None:
+        is_timed_out = not self._awaits_seeds and self._is_attestation_overdue(timers)
         for partition in self.view.own_partitions:
             if is_timed_out or self.board.get_tally(partition).model.has_conflict:
                 self._overdue.add(partition.slices)
@@ -318,8 +352,10 @@ class Coordinator:
 
     def _list_arithmetic_jobs(self) -> Iterator[jobs.Job | None]:
         view = self.view
+        if view.is_final and self._awaits_seeds:
+            yield jobs.FetchSeeds()
         for partition in view.own_partitions:
-            if self._decision:
+            if self._decision and not self._awaits_seeds:
                 yield self._select_compute_job(partition)
             elif view.round_config.rule != "trimmed_mean":
                 if partition.slices not in self._sums:
@@ -336,12 +372,21 @@ class Coordinator:
         if self._decision and (record := self.board.create_decision_record(self._decision)):
             yield jobs.SubmitRecord(self._decision_digest, record)
 
+    def _is_sum_within_limit(self) -> bool:
+        """Every partition must have agreed rows. Only a described model gets this machine's signature."""
+        if self.unmasking is None:
+            return not self.view.is_masked
+        return not self.unmasking.is_sum_oversized(self.board)
+
     def _list_model_jobs(self) -> Iterator[jobs.Job]:
+        if (reason := self._failure) and (record := self.board.create_failure_record(reason)):
+            yield jobs.SubmitRecord(reason, record)
         if manifest := self._manifest:
             if attested := self.board.create_attested_manifest(manifest):
                 self.model_table = ModelTable(attested, self._model[1] if self._model else b"")
-                yield jobs.CertifyModel(self.model_table)
-        elif hashes := self.board.assemble_table():
+                if not self._awaits_seeds:
+                    yield jobs.CertifyModel(self.model_table)
+        elif (hashes := self.board.assemble_table()) and self._is_sum_within_limit():
             yield jobs.DescribeModel(hashes)
 
     def poll(self, now: float) -> Effects:
@@ -353,9 +398,10 @@ class Coordinator:
             failures = self.inputs.list_unreadable(now)
         if view.is_final:
             self._create_report(failures)
-            if self._decision is None and (decision := self.board.derive_decision()):
+            if self._decision is None and (decision := self.board.derive_decision(self.inputs)):
                 self.add_decision(decision)
         if self.is_decided:
+            self._observe_unmasking(timers)
             self._detect_stalled_partitions(timers)
             self._detect_overdue_partitions(timers)
         pending = [item for item in view.own_partitions if self._needs_measurements(item)]

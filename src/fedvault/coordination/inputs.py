@@ -13,6 +13,7 @@ from typing import NamedTuple, TypeAlias
 from fedvault.coordination.jobs import ReadInput
 from fedvault.coordination.timers import Timers
 from fedvault.formats.aggregator_requests import InputMeasurement
+from fedvault.formats.masking import Masking
 from fedvault.formats.statements import Statement
 
 # Failing reads from holders can fill the link, so those from peers precede them. A sender can announce an
@@ -113,6 +114,12 @@ class InputTable:
 
     def get_statement(self, member: str) -> Statement:
         return self._statements[member]
+
+    def find_maskings(self, members: Collection[str]) -> dict[str, Masking] | None:
+        """Return the claims of `members` in a masked round, once their certified statements are known."""
+        if not self._certified.issuperset(members):
+            return None
+        return {member: masking for member in members if (masking := self._statements[member].masking)}
 
     def get_partition(self, slices: range) -> PartitionInputs:
         if slices not in self._partitions:

@@ -59,16 +59,27 @@ class FetchDecision:
 
 
 @dataclass(frozen=True, slots=True)
+class FetchSeeds:
+    """A job of a masked round. Fetch the seeds that its decision releases: `Unmasking.seeds`.
+
+    It starts before the decision, so that the requests wait at the inspectors. `Coordinator.unmasking` has
+    the inputs once they are known.
+    """
+
+
+@dataclass(frozen=True, slots=True)
 class ComputePartition:
     """A job for one partition.
 
-    Compute, encode and keep the model's slices: `add_rows`. `statements` are those of the inputs.
+    Compute, encode and keep the model's slices: `add_rows`. `statements` are those of the inputs, and
+    `seeds` the ReleasedSeeds of a masked round.
     """
 
     slices: range
     decision_digest: bytes
     decision: Manifest = field(compare=False)
     statements: tuple[Statement, ...] = field(compare=False)
+    seeds: bytes | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -104,6 +115,7 @@ Job: TypeAlias = (
     | ReadInput
     | SumInputs
     | FetchDecision
+    | FetchSeeds
     | ComputePartition
     | DescribeModel
     | CertifyModel

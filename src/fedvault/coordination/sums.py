@@ -15,6 +15,7 @@ SAMPLE_COUNT = 64
 class RunningSum:
     """The measured inputs, except those that this partition's norms would clip, which saves a subtraction.
 
+    Senders clip masked inputs, whose measurements have the norm 0, so each valid one is added.
     `job` has the changes that the sums still lack. The driver's result resets it.
     """
 

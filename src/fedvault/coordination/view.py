@@ -6,16 +6,23 @@ from functools import cached_property
 from blake3 import blake3
 
 from fedvault.aggregation.partitions import Machine, Partition, plan_partitions
-from fedvault.formats.aggregator_requests import AttestedRows, InputMeasurement, PartitionAttestation
+from fedvault.formats.aggregator_requests import (
+    SQUARE_SUM_BYTES,
+    AttestedRows,
+    InputMeasurement,
+    PartitionAttestation,
+)
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_ids import RoundId
+from fedvault.formats.round_records import FailureReason
 from fedvault.formats.statements import MemberSignature, MemberSignatures, PartitionClaim
 from fedvault.ledger.authorization import is_signed_by_aggregator
 from fedvault.ledger.executor import ChainHead
 from fedvault.ledger.model_holders import ModelHolders
 from fedvault.ledger.rounds import is_round_complete
+from fedvault.masking.rounds import MaskParameters
 
 
 class RoundView:
@@ -42,8 +49,15 @@ class RoundView:
         self.model_header = BlobHeader(
             self.round.round_id, MODEL_MEMBER, self.definition.model_shape, self.round_config.storage.code
         )
-        self.slice_bytes = self.definition.update_length // self.definition.update_shape.slice_count
+        self.is_masked = head.state.masked_round is not None
+        self.input_shape = self.definition.masked_shape if self.is_masked else self.definition.update_shape
+        self.slice_bytes = self.input_shape.length // self.input_shape.slice_count
         self.model_key_generation = self.round_config.get_group_key("models").generation
+
+    @cached_property
+    def mask_parameters(self) -> MaskParameters:
+        assert self.state.masked_round, "only a masked round has these parameters"
+        return MaskParameters.from_round(self.genesis, self.round_config, self.state.masked_round)
 
     @cached_property
     def audiences(self) -> dict[Machine, list[int]]:
@@ -102,6 +116,20 @@ class RoundView:
 
     def create_measurement_claim(self, slices: range, rows: bytes) -> tuple[RoundId, int, int, bytes]:
         return self.round.round_id, slices.start, slices.stop, blake3(rows).digest()
+
+    def encode_rows(self, table_rows: bytes, square_sum: int) -> bytes:
+        """Return what a machine attests of a partition."""
+        return table_rows + square_sum.to_bytes(SQUARE_SUM_BYTES) if self.is_masked else table_rows
+
+    def decode_rows(self, rows: bytes) -> tuple[bytes, int]:
+        """Return the arguments of `encode_rows`."""
+        if not self.is_masked:
+            return rows, 0
+        return rows[:-SQUARE_SUM_BYTES], int.from_bytes(rows[-SQUARE_SUM_BYTES:])
+
+    def create_failure_claim(self, reason: FailureReason) -> tuple[RoundId, bytes, FailureReason]:
+        assert self.state.decision, "only a decided round can fail"
+        return self.round.round_id, self.state.decision.digest, reason
 
     def create_claim(self, slices: range, rows: bytes) -> PartitionClaim:
         assert self.state.decision, "only a decided round has attestations"

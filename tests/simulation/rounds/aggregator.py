@@ -4,10 +4,10 @@ import math
 from collections import Counter
 from functools import partial
 
-from fedvault.aggregation.measurements import combine_measurements
 from fedvault.aggregation.partitions import Machine
 from fedvault.coordination import jobs
 from fedvault.coordination.coordinator import Coordinator
+from fedvault.coordination.measurements import combine_measurements
 from fedvault.coordination.overdue import OverdueTimer
 from fedvault.coordination.probes import compute_probe_delay, select_probed_aggregator
 from fedvault.errors import RefusedError, UnavailableError

@@ -4,10 +4,10 @@ import math
 from dataclasses import replace
 from typing import NamedTuple
 
-from fedvault.aggregation.measurements import assess_input
 from fedvault.aggregation.partitions import Partition, plan_partitions
 from fedvault.coordination import board, inputs, overdue, view
 from fedvault.coordination.coordinator import Coordinator
+from fedvault.coordination.measurements import assess_input
 from fedvault.coordination.tally import Agreement, Tally
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import ExclusionRecord

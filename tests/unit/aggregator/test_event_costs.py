@@ -60,7 +60,7 @@ def test_restarted_machine_gets_every_report_within_a_second():
     coordinator = current.coordinators[machine] = current.create_coordinator(machine)
     current.is_stalled = lambda machine, job: isinstance(job, jobs.SubmitRecord | jobs.ReadInput)
     current.run(1.25)
-    assert coordinator.board.derive_decision()
+    assert coordinator.board.derive_decision(coordinator.inputs)
 
 
 def test_healthy_round_sends_each_measurement_once():

@@ -7,7 +7,7 @@ from itertools import pairwise, permutations
 
 import pytest
 
-from fedvault.aggregation.measurements import assess_input, combine_measurements
+from fedvault.coordination.measurements import assess_input, combine_measurements
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.encoding import decode, encode
 

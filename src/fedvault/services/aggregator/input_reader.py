@@ -6,8 +6,8 @@ from collections.abc import Hashable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from fedvault.aggregation.measurements import combine_measurements
 from fedvault.coordination.jobs import ReadInput
+from fedvault.coordination.measurements import combine_measurements
 from fedvault.coordination.view import RoundView
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.statements import Statement
@@ -17,6 +17,7 @@ from fedvault.runtime.tasks import cancel_tasks
 from fedvault.services.aggregator.blob_reads import BlobRead, find_peers, update_holders
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.round_workers import RoundWorkers
+from fedvault.services.aggregator.worker_reads import UpdateTarget
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import InvalidBlobError, ShardHashError
 from fedvault.shards.geometry import Geometry
@@ -40,7 +41,8 @@ class _Batch:
 class _Update:
     """`batches` has the latest attempt for each partition's slices, from the holders and from the peers.
 
-    `measurements` has the slices that any attempt has read.
+    `measurements` has the slices that any attempt has read. Each statement has its own _Update, because a
+    projection depends on the statement's challenge, and an announced one may differ from the certified one.
     """
 
     source: BlobSource
@@ -117,9 +119,9 @@ class InputReader:
         batch.read = BlobRead(context, self._workers, update.source, peers, job.is_retry)
         batch.update_read()
         indexes = sorted(index for slices in batch.priorities for index in slices)
-        key = statement.member, statement.fingerprint
+        target = UpdateTarget.from_statement(statement)
         return await batch.read.read_slices(
-            indexes, update.cipher, statement.fingerprint, key, update.measurements
+            indexes, update.cipher, statement.fingerprint, target, update.measurements
         )
 
     def _join_batch(self, job: ReadInput, view: RoundView) -> _Batch:
@@ -138,7 +140,7 @@ class InputReader:
 
     async def measure_input(self, job: ReadInput, view: RoundView) -> InputMeasurement:
         """Raise FedvaultError if the sources fail, or RefusedError without the group key."""
-        if job.statement.blob.header.size != self._context.definition.update_shape:
+        if job.statement.blob.header.size != view.input_shape:
             return InputMeasurement("spec_mismatch")
         batch = self._join_batch(job, view)
         assert batch.task

@@ -12,7 +12,7 @@ from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, list_holders
 from fedvault.formats.config import Config, StorageNode
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import ExpectModel, ModelTable, PullModelShard
-from fedvault.formats.round_records import ModelRecord
+from fedvault.formats.round_records import MaskedModelRecord, ModelRecord
 from fedvault.formats.statements import MemberSignature
 from fedvault.ledger.authorization import check_aggregator_signatures
 from fedvault.ledger.model_holders import CANDIDATES_PER_SHARD, rank_model_nodes
@@ -141,7 +141,12 @@ class ModelPublisher:
 
     def _create_record(self, table: ModelTable, receipts: tuple[Receipt, ...]) -> ModelRecord:
         if published := self.coordinator.publish_manifest(table.attested, list_holders(receipts)):
-            return ModelRecord(published, receipts)
+            seeds = self.coordinator.seeds
+            return (
+                ModelRecord(published, receipts)
+                if seeds is None
+                else MaskedModelRecord(published, receipts, seeds)
+            )
         raise UnavailableError("too few aggregators have approved the substitutes among the model's holders")
 
     async def certify_model(self, table: ModelTable) -> None:

@@ -14,10 +14,13 @@ from fedvault.coordination.coordinator import Coordinator
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
 from fedvault.formats.aggregator_requests import RoundReport
 from fedvault.formats.blobs import Blob
+from fedvault.formats.masking import Masking
 from fedvault.formats.requests import AnnounceUpdate
 from fedvault.formats.round_records import DecisionRecord, UpdateRecord
 from fedvault.formats.statements import Statement, StoredModel
 from fedvault.ledger.authorization import check_statement
+from fedvault.masking.seeds import verify_released_seeds
+from fedvault.remote.inspectors import fetch_released_seeds
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.transfers import TIMER_RESOLUTION_SECONDS
 from fedvault.runtime.tasks import ConditionWaiters, gather_all, open_task_group, wait_at_most
@@ -26,7 +29,7 @@ from fedvault.services.aggregator.input_reader import InputReader
 from fedvault.services.aggregator.parents import ParentLoader
 from fedvault.services.aggregator.publication import ModelPublisher
 from fedvault.services.aggregator.round_workers import RoundWorkers
-from fedvault.services.aggregator.workspace import Formula, ModelSlice, UpdateKey, Workspace
+from fedvault.services.aggregator.workspace import Formula, MaskedFormula, ModelSlice, UpdateKey, Workspace
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.hashes import VerifiedTable, compute_shard_root
@@ -105,7 +108,11 @@ class RoundRunner:
 
     def may_compute(self, slice_index: int) -> bool:
         """Return whether a request for the slice should wait, because the round may yet produce it."""
-        return not self.coordinator.is_decided or any(
+        if not self.coordinator.is_decided:
+            return True
+        if jobs.FetchSeeds() in self._tasks:
+            return any(slice_index in item.slices for item in self.coordinator.view.own_partitions)
+        return any(
             isinstance(job, jobs.ComputePartition) and slice_index in job.slices for job in self._tasks
         )
 
@@ -139,10 +146,31 @@ class RoundRunner:
 
     def _get_multipliers(self, statements: tuple[Statement, ...]) -> dict[UpdateKey, float]:
         config = self.coordinator.view.round_config
-        return {(item.member, item.fingerprint): get_multiplier(config, item.member) for item in statements}
+        return {
+            (item.member, item.fingerprint): 1.0 if item.masking else get_multiplier(config, item.member)
+            for item in statements
+        }
 
-    def _create_formula(self, job: jobs.ComputePartition) -> Formula:
+    async def _wait_for_maskings(self) -> Mapping[str, Masking]:
+        await self._progress.wait_until(lambda: self.coordinator.unmasking is not None, None)
+        assert self.coordinator.unmasking
+        return self.coordinator.unmasking.inputs
+
+    async def _fetch_seeds(self) -> None:
+        context, view = self._context, self.coordinator.view
+        seeds = await fetch_released_seeds(
+            context.pool, context.ledger, view.round_config, view.mask_parameters, self._wait_for_maskings()
+        )
+        if unmasking := self.coordinator.unmasking:
+            unmasking.seeds = seeds
+
+    def _create_formula(self, job: jobs.ComputePartition) -> Formula | MaskedFormula:
         unclipped = self._get_multipliers(job.statements)
+        if job.seeds is not None:
+            parameters = self.coordinator.view.mask_parameters
+            inputs = {item.member: item.masking for item in job.statements if item.masking}
+            masks = verify_released_seeds(parameters, inputs, job.seeds)
+            return MaskedFormula(unclipped, masks, parameters.compute_mean_step(inputs))
         clipped = {
             key: value * item.clip_factor
             for (key, value), item in zip(unclipped.items(), job.decision.inputs, strict=True)
@@ -159,7 +187,10 @@ class RoundRunner:
         # Each revocation in a complete round outdates a candidate.
         self._results = {key: item for key, item in self._results.items() if key[0] == job.decision_digest}
         self._results[job.decision_digest, job.slices] = results
-        self.coordinator.add_rows(job, b"".join(item.row for item in results), time.monotonic())
+        rows = self.coordinator.view.encode_rows(
+            b"".join(item.row for item in results), sum(item.square_sum for item in results)
+        )
+        self.coordinator.add_rows(job, rows, time.monotonic())
 
     async def run_job(self, job: jobs.Job) -> None:
         coordinator, view, ledger = self.coordinator, self.coordinator.view, self._context.ledger
@@ -180,6 +211,8 @@ class RoundRunner:
                 record = (await ledger.get_record(ledger_index)).record
                 assert isinstance(record, DecisionRecord)
                 coordinator.add_decision(record.decision)
+            case jobs.FetchSeeds():
+                await self._fetch_seeds()
             case jobs.ComputePartition():
                 await self._compute_partition(job)
             case jobs.DescribeModel(hashes):

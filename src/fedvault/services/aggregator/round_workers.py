@@ -48,7 +48,11 @@ class RoundWorkers:
         self._connections: list[asyncio.Future[None]] = []
         for worker in workers:
             worker.submit_call(
-                WorkerState.open_workspace, self._id, view.genesis.consortium_id, view.definition.spec
+                WorkerState.open_workspace,
+                self._id,
+                view.genesis.consortium_id,
+                view.definition.spec,
+                view.is_masked,
             )
         self._assign_partitions(view)
 
@@ -65,7 +69,7 @@ class RoundWorkers:
             groups[-1 if rank is None else rank] += partition.slices
         if all(index in self._worker_indexes for group in groups.values() for index in group):
             return
-        chunk_bytes = Geometry(replace(view.model_header, size=view.definition.update_shape)).chunk_bytes
+        chunk_bytes = Geometry(replace(view.model_header, size=view.input_shape)).chunk_bytes
         run_length = max(1, round(TARGET_REQUEST_BYTES / chunk_bytes))
         added = assign_slices([groups[rank] for rank in sorted(groups)], len(self._workers), run_length)
         slice_counts = Counter(added[index] for index in groups[min(groups)])

@@ -15,19 +15,36 @@ from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.spec import AdapterSpec
+from fedvault.formats.statements import Statement
+from fedvault.masking.seeds import compute_challenge
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.shard_reader import BlobSource
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator.readers import AttemptReader, Peers, create_reader
 from fedvault.services.aggregator.slice_store import MemoryBudget, SliceStore
-from fedvault.services.aggregator.workspace import UpdateKey, Workspace
+from fedvault.services.aggregator.slice_sums import UpdateKey
+from fedvault.services.aggregator.workspace import Workspace
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable, select_stripe
 from fedvault.transfers.peer_health import PeerHealth
 from fedvault.transfers.scheduler import Source
 
 MAX_UNREPORTED_OBSERVATIONS = 1024
+# One projection covers this many of a read's slices, because each expands the update's matrix once.
+MAX_PROJECTED_SLICES = 12
+
+
+class UpdateTarget(NamedTuple):
+    """Under which key a Workspace keeps an update and, if it is masked, the challenge of its projection."""
+
+    key: UpdateKey
+    challenge: bytes | None
+
+    @classmethod
+    def from_statement(cls, statement: Statement) -> "UpdateTarget":
+        key, masking = (statement.member, statement.fingerprint), statement.masking
+        return cls(key, compute_challenge(*key, masking) if masking else None)
 
 
 class ReadRequest(NamedTuple):
@@ -35,7 +52,7 @@ class ReadRequest(NamedTuple):
 
     blob: Blob
     cipher: BlobCipher
-    update: UpdateKey | None
+    update: UpdateTarget | None
     peers: Peers | None
     is_retry: bool
 
@@ -102,8 +119,10 @@ class WorkerState:
         self.decoding_lock = asyncio.Lock()
         self.workspaces: dict[int, ReadingWorkspace] = {}
 
-    def open_workspace(self, workspace_id: int, consortium_id: bytes, spec: AdapterSpec) -> None:
-        self.workspaces[workspace_id] = ReadingWorkspace(self, consortium_id, spec)
+    def open_workspace(
+        self, workspace_id: int, consortium_id: bytes, spec: AdapterSpec, is_masked: bool
+    ) -> None:
+        self.workspaces[workspace_id] = ReadingWorkspace(self, consortium_id, spec, is_masked)
 
     def call_workspace(self, workspace_id: int, method: Callable[..., object], *arguments: object) -> object:
         return method(self.workspaces[workspace_id], *arguments)
@@ -117,8 +136,8 @@ class WorkerState:
 class ReadingWorkspace(Workspace):
     """A Workspace that reads its slices. The aggregator names each read by a `read_id`."""
 
-    def __init__(self, worker: WorkerState, consortium_id: bytes, spec: AdapterSpec) -> None:
-        super().__init__(spec, SliceStore(worker.directory, worker.budget))
+    def __init__(self, worker: WorkerState, consortium_id: bytes, spec: AdapterSpec, is_masked: bool) -> None:
+        super().__init__(spec, SliceStore(worker.directory, worker.budget), is_masked)
         self._worker, self._consortium_id = worker, consortium_id
         self._reads: dict[int, tuple[AttemptReader, BlobSource]] = {}
 
@@ -162,6 +181,7 @@ class ReadingWorkspace(Workspace):
             failure = error.with_traceback(None)
         finally:
             del self._reads[read_id]
+        self._project_pending(request, measurements, 1)
         observations = list(self._worker.health.observations)
         self._worker.health.observations.clear()
         return ReadOutcome(measurements, failure, reader.request_time, observations)
@@ -175,10 +195,23 @@ class ReadingWorkspace(Workspace):
                 chunks = [select_stripe(shard, index) for shard in shards]
                 if request.update:
                     try:
-                        measurements[index] = self.add_update(index, request.update, request.cipher, chunks)
+                        measurements[index] = self.add_update(
+                            index, request.update.key, request.cipher, chunks
+                        )
                     except OSError as error:
                         raise _SpillError(str(error)) from error
                 else:
                     self.decode_parent(index, request.cipher, chunks)
                     measurements[index] = InputMeasurement(None)
                 await asyncio.sleep(0)
+            self._project_pending(request, measurements, MAX_PROJECTED_SLICES)
+
+    def _project_pending(
+        self, request: ReadRequest, measurements: dict[int, InputMeasurement], min_count: int
+    ) -> None:
+        """Complete the `measurements` of valid masked slices, if at least `min_count` lack a projection."""
+        if request.update is None or request.update.challenge is None:
+            return
+        indexes = [index for index, item in measurements.items() if not (item.verdict or item.projection)]
+        if len(indexes) >= min_count:
+            measurements.update(self.project_update(indexes, request.update.key, request.update.challenge))

@@ -1,8 +1,9 @@
 """The arithmetic of one round, a slice at a time. Each worker process has a Workspace for its slices."""
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,17 +12,21 @@ from fedvault.aggregation import kernels
 from fedvault.errors import RefusedError
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.blobs import Blob, get_parts
-from fedvault.formats.spec import AdapterSpec
+from fedvault.formats.spec import AdapterSpec, build_masked_header
 from fedvault.formats.statements import ExclusionReason
+from fedvault.masking.projection import project_slices
+from fedvault.masking.scales import SliceLayout
+from fedvault.masking.seeds import Mask
+from fedvault.masking.sums import UnmaskedSlice, unmask_slice
 from fedvault.services.aggregator.slice_store import SliceStore
+from fedvault.services.aggregator.slice_sums import MaskedSliceSum, SliceSum, Term
+from fedvault.services.aggregator.slice_sums import UpdateKey as UpdateKey
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import decode_stripes, encode_stripe
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.fingerprints import hash_slice
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable, verify_shard
 
-# An update's member and fingerprint.
-UpdateKey: TypeAlias = tuple[str, bytes]
 # The updates that one pass over a slice's sums adds. Those from the disk are in memory together.
 MAX_UPDATES_PER_PASS = 16
 
@@ -30,12 +35,14 @@ MAX_UPDATES_PER_PASS = 16
 class ModelSlice:
     """A computed slice. `chunks` has all its chunks in shard order, and `row` its row of the hash table.
 
-    In a masked round, `delta` is the slice's encoded change of the parent, in plaintext.
+    In a masked round, `delta` is the slice's encoded change of the parent, in plaintext, and `square_sum` is
+    that of its unmasked sum.
     """
 
     chunks: memoryview
     row: bytes
     delta: bytes | None = None
+    square_sum: int = 0
 
 
 class Formula(NamedTuple):
@@ -44,6 +51,17 @@ class Formula(NamedTuple):
     multipliers: Mapping[UpdateKey, float]
     divisor: float
     is_trimmed: bool
+
+
+class MaskedFormula(NamedTuple):
+    """How a masked round's model follows from its inputs, each of which has the multiplier 1.
+
+    `masks` and `mean_step` are the arguments of `unmask_slice`.
+    """
+
+    multipliers: Mapping[UpdateKey, float]
+    masks: Sequence[Mask]
+    mean_step: float
 
 
 class _DecodedStripe(NamedTuple):
@@ -65,13 +83,14 @@ def _decode_slice(index: int, cipher: BlobCipher, shards: Sequence[VerifiedShard
 class Workspace:
     """The slices of a round's updates, and their running sums. A slice's parent must be set first."""
 
-    def __init__(self, spec: AdapterSpec, store: SliceStore) -> None:
-        self._store = store
-        self._update_layout = PayloadLayout(spec)
+    def __init__(self, spec: AdapterSpec, store: SliceStore, is_masked: bool = False) -> None:
+        self._store, self._is_masked, self._slice_layout = store, is_masked, SliceLayout(spec)
+        layout = PayloadLayout(spec)
+        self._input_header = build_masked_header(layout.element_count) if is_masked else layout.header
+        self._input_dtype = np.dtype("<u4") if is_masked else layout.dtype
         self._model_header = PayloadLayout(spec, "float32").header
         self._parents: dict[int, Array] = {}
-        # By slice: the integer sums, and the multiplier of each update that they include.
-        self._sums: dict[int, tuple[Array, dict[UpdateKey, float]]] = {}
+        self._sums: dict[int, SliceSum] = {}
         self._bounds: dict[tuple[UpdateKey, int], float] = {}
         self._ciphers: dict[bytes, BlobCipher] = {}
         # By shard root and index. An invalid stripe has the shard indexes of its chunks in the store.
@@ -135,44 +154,73 @@ class Workspace:
     def add_update(
         self, index: int, update: UpdateKey, cipher: BlobCipher, shards: Sequence[VerifiedShard]
     ) -> InputMeasurement:
-        """Decode, keep and measure an update's slice."""
-        layout, key = self._update_layout, (update, index)
+        """Decode, keep and measure a slice of an update with the round's shape.
+
+        The measurement of a valid masked slice is empty. `project_update` gives the real one.
+        """
+        key = update, index
         try:
             data, header_part = _decode_slice(index, cipher, shards)
         except InvalidBlobError:
             return self._reject_stripe(index, shards, "corrupt_payload")
-        (expected_part,) = get_parts(layout.header, layout.shape.locate_slice(index)[1:])
+        (expected_part,) = get_parts(self._input_header, cipher.geometry.locate_plaintext(index)[1:])
         if header_part != expected_part:
             return self._reject_stripe(index, shards, "spec_mismatch")
         self._store.put(key, data)
         self._retain_stripe(index, cipher, shards[0].table, update, expected_part)
-        result = kernels.measure_update(self._parents[index], np.frombuffer(data, layout.dtype))
+        if self._is_masked:
+            return InputMeasurement(None)
+        result = kernels.measure_update(self._parents[index], np.frombuffer(data, self._input_dtype))
         self._bounds[key] = result.bound
         return InputMeasurement(kernels.merge_measurements([result])[1], result.square_sums)
 
     def _get_elements(self, update: UpdateKey, index: int) -> Array:
-        return np.frombuffer(self._store.get((update, index)), self._update_layout.dtype)
+        return np.frombuffer(self._store.get((update, index)), self._input_dtype)
+
+    def project_update(
+        self, indexes: Sequence[int], update: UpdateKey, challenge: bytes
+    ) -> dict[int, InputMeasurement]:
+        """Measure valid slices of a masked update. Statements with one payload can differ in `challenge`."""
+        slices = [
+            (self._slice_layout.locate_elements(index).start, self._get_elements(update, index))
+            for index in indexes
+        ]
+        projections = [project_slices(challenge, [item]) for item in slices]
+        return {
+            index: InputMeasurement(None, (), item) for index, item in zip(indexes, projections, strict=True)
+        }
 
     def update_sums(self, indexes: Iterable[int], changes: Mapping[UpdateKey, float]) -> None:
         """Give each update of `changes` that multiplier in the slices' sums. 0.0 removes it."""
         for index in indexes:
-            parent = self._parents[index]
             if index not in self._sums:
-                self._sums[index] = np.zeros(len(parent), np.int64), {}
-            sums, multipliers = self._sums[index]
+                self._sums[index] = (MaskedSliceSum if self._is_masked else SliceSum)(self._parents[index])
+            multipliers = self._sums[index].multipliers
             keys = [key for key, value in changes.items() if value != multipliers.get(key, 0.0)]
             for start in range(0, len(keys), MAX_UPDATES_PER_PASS):
                 batch = {key: changes[key] for key in keys[start : start + MAX_UPDATES_PER_PASS]}
                 terms = [(key, -multipliers.get(key, 0.0)) for key in batch] + list(batch.items())
                 updates = [
-                    (self._get_elements(key, index), value, self._bounds[key, index])
+                    Term(self._get_elements(key, index), value, self._bounds.get((key, index), math.inf))
                     for key, value in terms
                     if value
                 ]
-                kernels.add_measured_updates(sums, parent, updates)
+                self._sums[index].add_terms(updates)
                 multipliers.update(batch)
                 for key in filter(batch.get, batch):
                     self._store.mark_idle((key, index))
+
+    def _complete_sum(self, index: int, multipliers: Mapping[UpdateKey, float]) -> Array:
+        """Return the slice's sums, with exactly the updates of `multipliers`."""
+        summed = self._sums[index].multipliers if index in self._sums else {}
+        self.update_sums([index], {**dict.fromkeys(summed, 0.0), **multipliers})
+        return self._sums[index].values
+
+    def unmask_sum(self, index: int, formula: MaskedFormula) -> UnmaskedSlice:
+        total = self._complete_sum(index, formula.multipliers)
+        return unmask_slice(
+            self._slice_layout, index, self._parents[index], total, formula.masks, formula.mean_step
+        )
 
     def compute_elements(self, index: int, formula: Formula) -> Array:
         parent = self._parents[index]
@@ -183,14 +231,19 @@ class Workspace:
             updates = [self._get_elements(key, index) for key in formula.multipliers]
             kernels.compute_trimmed_mean(parent, updates, output)
         else:
-            summed = self._sums[index][1] if index in self._sums else {}
-            self.update_sums([index], {**dict.fromkeys(summed, 0.0), **formula.multipliers})
-            kernels.finalize_mean(self._sums[index][0], parent, formula.divisor, output)
+            kernels.finalize_mean(
+                self._complete_sum(index, formula.multipliers), parent, formula.divisor, output
+            )
         return output
 
-    def compute_slice(self, index: int, cipher: BlobCipher, formula: Formula) -> ModelSlice:
-        geometry, data = cipher.geometry, self.compute_elements(index, formula).view(np.uint8).data
+    def compute_slice(self, index: int, cipher: BlobCipher, formula: Formula | MaskedFormula) -> ModelSlice:
+        if isinstance(formula, MaskedFormula):
+            unmasked = self.unmask_sum(index, formula)
+            elements, delta, square_sum = unmasked.elements, unmasked.delta, unmasked.square_sum
+        else:
+            elements, delta, square_sum = self.compute_elements(index, formula), None, 0
+        geometry, data = cipher.geometry, elements.view(np.uint8).data
         chunks = allocate_buffer(geometry.shard_count * geometry.chunk_bytes)
         parts = [data, *get_parts(self._model_header, geometry.locate_plaintext(index)[1:])]
         row = encode_stripe(cipher, index, parts, hash_slice(parts), geometry.split_chunks(chunks))
-        return ModelSlice(chunks, row)
+        return ModelSlice(chunks, row, delta, square_sum)

@@ -5,7 +5,9 @@ from collections.abc import Iterable
 
 from fedvault.aggregation.outcome import Assessment
 from fedvault.formats.aggregator_requests import InputMeasurement
+from fedvault.formats.masking import Masking
 from fedvault.formats.statements import ExclusionReason
+from fedvault.masking.projection import add_projections
 
 # A wrong shape precedes all of these verdicts: every partition sees it in the statement, and reads nothing.
 VERDICT_PRECEDENCE: tuple[ExclusionReason, ...] = (
@@ -23,6 +25,8 @@ def combine_measurements(parts: Iterable[InputMeasurement]) -> InputMeasurement:
     for verdict in VERDICT_PRECEDENCE:
         if verdict in verdicts:
             return InputMeasurement(verdict)
+    if any(part.projection for part in parts):
+        return InputMeasurement(None, (), add_projections(part.projection for part in parts))
     values, terms = [value for part in parts for value in part.square_sum], []
     while term := math.fsum(values):
         terms.append(term)
@@ -33,3 +37,8 @@ def combine_measurements(parts: Iterable[InputMeasurement]) -> InputMeasurement:
 def assess_input(parts: Iterable[InputMeasurement]) -> Assessment:
     total = combine_measurements(parts)
     return Assessment(math.sqrt(math.fsum(total.square_sum)), total.verdict)
+
+
+def assess_masked_input(parts: Iterable[InputMeasurement], masking: Masking) -> ExclusionReason | None:
+    total = combine_measurements(parts)
+    return total.verdict or (None if total.projection == masking.projection else "projection_mismatch")
