@@ -23,10 +23,14 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.evaluations import Evaluation, EvaluationRecord
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.key_records import KeyGenerationRecord
+from fedvault.formats.masking import PROJECTION_BYTES, Masking
 from fedvault.formats.round_records import (
     AbsenceRecord,
     CloseRecord,
     DecisionRecord,
+    FailureRecord,
+    MaskedModelRecord,
+    MaskedUpdateRecord,
     ModelRecord,
     OverdueRecord,
     Revocation,
@@ -42,6 +46,7 @@ from fedvault.formats.statements import (
     Exclusion,
     Manifest,
     ManifestInput,
+    MaskedProtection,
     MemberSignature,
     PublishedManifest,
     Statement,
@@ -56,6 +61,9 @@ from fedvault.ledger.placement import rank_nodes, select_nodes
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.ledger.tables import Tables
 from fedvault.ledger.upgrades import find_next_upgrade
+from fedvault.masking.decision import decide_masked_round
+from fedvault.masking.rounds import MaskParameters
+from fedvault.masking.seeds import hash_seeds, list_released_seeds, select_seeds
 from fedvault.shards.keys import derive_encryption_public_key
 from tests.support.memory_store import MemoryStore
 
@@ -110,14 +118,32 @@ def create_member(index, node_count=2):
     )
 
 
+def create_inspector(index):
+    name = f"inspector-{index}"
+    endpoint = formats.Endpoint(f"127.0.0.1:{9000 + index}", get_key(name, "inspector").public_key)
+    return formats.Inspector(
+        name, endpoint, *(get_key(name, item).public_key for item in ("admin", "client"))
+    )
+
+
+def create_seeds(snapshot, member):
+    """Return a SeedList for the masked round whose pair seeds agree with the other trainers' lists."""
+    context = snapshot.state.masked_round.context
+    return b"".join(
+        create_digest(context, *sorted((member, peer))) for peer in sorted(snapshot.round_config.trainers)
+    )
+
+
 def create_genesis(
     member_count,
     name="test",
     deadline_seconds=600.0,
     min_updates=None,
-    version=3,
+    version=formats.LEDGER_VERSION,
     aggregator_count=3,
     slice_count=1,
+    privacy="plaintext",
+    inspector_count=None,
 ):
     members = tuple(create_member(index) for index in range(member_count))
     min_updates = min_updates or 2 * thresholds.compute_fault_limit(member_count) + 1
@@ -131,7 +157,9 @@ def create_genesis(
         governance_threshold=thresholds.compute_quorum(member_count),
         rule="clipped_mean",
         update_readers="auditors",
-        rounds=formats.RoundParameters(deadline_seconds, True, deadline_seconds / 20, min_updates),
+        rounds=formats.RoundParameters(
+            deadline_seconds, True, deadline_seconds / 20, min_updates, privacy=privacy
+        ),
         storage=formats.StorageParameters(Code(2, 1), 1, 1, 1800.0),
         group_keys=tuple(
             formats.GroupKey(
@@ -146,6 +174,9 @@ def create_genesis(
         ),
         version=version,
     )
+    if inspector_count is None:
+        inspector_count = 3 if privacy == "masked" else 0
+    config = config.replace_tasks(inspectors=tuple(map(create_inspector, range(inspector_count))))
     added_columns = (slice_count - 1) * SEGMENT_ELEMENTS // 4
     spec = AdapterSpec("float32", (TensorSpec("layer.lora_A.weight", (4, 4 + added_columns)),), "{}")
     return Genesis(version, name, config, spec, 192 + 16 * added_columns, create_digest("model", 0))
@@ -157,6 +188,8 @@ class Consortium:
     def __init__(self, member_count=4, **options):
         self.genesis = create_genesis(member_count, **options)
         self.consortium_id = self.genesis.consortium_id
+        # The Masking and the SeedList of each masked update that was built, by (member, fingerprint).
+        self.maskings, self.seeds = {}, {}
 
     def sign(self, public_key, tag, value):
         return _keys_by_public_key[public_key].sign(tag, self.consortium_id, value)
@@ -181,6 +214,8 @@ class Consortium:
         code = snapshot.round_config.storage.code
         definition = self.genesis.get_definition(snapshot.round_config)
         shape = definition.model_shape if member == MODEL_MEMBER else definition.update_shape
+        if member != MODEL_MEMBER and snapshot.state.masked_round:
+            shape = definition.masked_shape
         size = 192 if snapshot.round_config.version == 1 else shape
         return Blob(
             BlobHeader(snapshot.state.round.round_id, member, size, code), create_digest("root", fingerprint)
@@ -230,19 +265,62 @@ class Consortium:
             return replace(record, attested=ApprovedManifest(manifest, attestations, signature, approvals))
         return replace(record, attested=PublishedManifest(manifest, attestations, signature))
 
-    def create_update_record(self, snapshot, statement):
-        receipts = self.create_receipts(snapshot, statement.blob)
-        return UpdateRecord(self.sign_statement(snapshot, statement, list_holders(receipts)), receipts)
+    def sign_as_inspectors(self, snapshot, statement, names=None):
+        """`names` are by default a majority of the round's inspectors."""
+        inspectors = snapshot.round_config.active_inspectors
+        if names is None:
+            names = sorted(inspectors)[: thresholds.compute_majority(len(inspectors))]
+        keys, claim = {name: get_key(name, "inspector") for name in names}, statement.inspection_claim
+        keys |= {name: _keys_by_public_key[item.endpoint.public_key] for name, item in inspectors.items()}
+        return tuple(
+            MemberSignature(name, keys[name].sign(Tag.INSPECTION, self.consortium_id, claim))
+            for name in names
+        )
 
-    def create_update(self, snapshot, member, variant=0, fingerprint=None):
+    def get_mask_parameters(self, snapshot):
+        return MaskParameters.from_round(self.genesis, snapshot.round_config, snapshot.state.masked_round)
+
+    def create_update_record(self, snapshot, statement, seeds=None):
+        """`create_model` releases from `seeds`, the SeedList of a masked `statement`."""
+        receipts = self.create_receipts(snapshot, statement.blob)
+        signed = self.sign_statement(snapshot, statement, list_holders(receipts))
+        if statement.masking is None:
+            return UpdateRecord(signed, receipts)
+        key = statement.member, statement.fingerprint
+        self.maskings[key], self.seeds[key] = statement.masking, seeds or self.seeds.get(key)
+        return MaskedUpdateRecord(signed, receipts, self.sign_as_inspectors(snapshot, statement))
+
+    def create_masking(self, snapshot, member, adapter_fingerprint, seeds, norm=2.0**-6, **fields):
+        """Return claims that the ledger accepts, but that describe no payload. `fields` replace some."""
+        parameters = self.get_mask_parameters(snapshot)
+        masking = Masking(
+            context=parameters.context,
+            norm=norm,
+            clip_factor=parameters.select_clip_factor(member, norm) if member in parameters.sizes else 1.0,
+            salt=create_digest("salt", adapter_fingerprint),
+            seed_hashes=(hash_seeds(seeds),),
+            attempt=0,
+            projection=bytes(PROJECTION_BYTES),
+            adapter_fingerprint=adapter_fingerprint,
+        )
+        return replace(masking, **fields)
+
+    def create_update(self, snapshot, member, variant=0, fingerprint=None, seeds=None, **masking_fields):
+        """In a masked round, `masking_fields` are those of `create_masking`."""
         round_state = snapshot.state.round
         fingerprint = fingerprint or create_digest(round_state.round_id, member, variant)
         blob = self.create_blob(snapshot, member, fingerprint)
-        generation = snapshot.round_config.get_group_key("updates").generation
+        protection, group = bytes(80), "updates"
+        if snapshot.state.masked_round:
+            seeds = seeds or create_seeds(snapshot, member)
+            masking_fields.setdefault("adapter_fingerprint", create_digest("adapter", fingerprint))
+            masking = self.create_masking(snapshot, member, seeds=seeds, **masking_fields)
+            protection, group = MaskedProtection(protection, masking), "models"
+        generation = snapshot.round_config.get_group_key(group).generation
         parent = round_state.parent.fingerprint
         spec_digest = self.genesis.get_definition(snapshot.round_config).spec_digest
-        statement = Statement(blob, fingerprint, parent, spec_digest, generation, bytes(80))
-        return self.create_update_record(snapshot, statement)
+        statement = Statement(blob, fingerprint, parent, spec_digest, generation, protection)
+        return self.create_update_record(snapshot, statement, seeds)
 
     def create_revocation(self, snapshot, update, reason="test"):
         statement = update.signed.statement
@@ -277,7 +355,8 @@ class Consortium:
         }
         return TimedCloseRecord.from_votes(round_id, epoch, is_complete, votes)
 
-    def create_manifest(self, snapshot):
+    def create_manifest(self, snapshot, verdicts=None):
+        """`verdicts` maps members to the reasons that a masked round's committees have measured."""
         round_state, config = snapshot.state.round, snapshot.round_config
         inputs = tuple(
             ManifestInput(entry.member, entry.fingerprint, config.weights[entry.member], 1.0)
@@ -285,12 +364,18 @@ class Consortium:
             if entry.member not in round_state.unreadable_members
         )
         excluded = tuple(Exclusion(member, "unreadable") for member in round_state.unreadable_members)
+        method = config.rule
+        if snapshot.state.masked_round:
+            maskings = {item.member: self.maskings[item.member, item.fingerprint] for item in inputs}
+            parameters = self.get_mask_parameters(snapshot)
+            decision = decide_masked_round(round_state, config, parameters, maskings, verdicts or {})
+            method, inputs, excluded = decision.method, decision.inputs, decision.excluded
         model, parent = None, round_state.parent and round_state.parent.fingerprint
         if parent is None or config.has_required_updates([item.member for item in inputs]):
             fingerprint = create_digest("model", round_state.round_id)
             blob = self.create_blob(snapshot, MODEL_MEMBER, fingerprint)
             model = StoredModel(fingerprint, blob, config.get_group_key("models").generation)
-        return Manifest(round_state.round_id, parent, config.rule, inputs, excluded, model)
+        return Manifest(round_state.round_id, parent, method, inputs, excluded, model)
 
     def create_decision(self, snapshot, manifest=None, signers=None):
         decision = replace(manifest or self.create_manifest(snapshot), model=None)
@@ -312,7 +397,23 @@ class Consortium:
         if manifest.model is None:
             return ModelRecord(attested, ())
         receipts = self.create_receipts(snapshot, manifest.model.blob)
-        return self.sign_holders(snapshot, ModelRecord(attested, receipts))
+        if manifest.norms is None:
+            return self.sign_holders(snapshot, ModelRecord(attested, receipts))
+        seeds = self.release_seeds(snapshot, manifest)
+        return self.sign_holders(snapshot, MaskedModelRecord(attested, receipts, seeds))
+
+    def release_seeds(self, snapshot, manifest):
+        keys = {item.member: (item.member, item.fingerprint) for item in manifest.inputs}
+        inputs = {member: self.maskings[key] for member, key in keys.items()}
+        released = list_released_seeds(self.get_mask_parameters(snapshot), inputs)
+        return b"".join(select_seeds(self.seeds[keys[member]], items) for member, items in released.items())
+
+    def create_failure(self, snapshot, reason="oversized_sum", signers=None):
+        round_id = snapshot.state.round.round_id
+        value = round_id, snapshot.state.decision and snapshot.state.decision.digest, reason
+        return FailureRecord(
+            round_id, reason, self.sign_as_aggregators(snapshot, Tag.ROUND_FAILURE, value, signers)
+        )
 
     def create_ending_records(self, snapshot, manifest=None):
         """Return the records that the closed round still needs, in order."""

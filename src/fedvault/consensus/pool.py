@@ -37,6 +37,7 @@ from fedvault.formats.round_records import (
     DecisionRecord,
     EvidenceRecord,
     ExclusionRecord,
+    FailureRecord,
     ModelRecord,
     OverdueRecord,
     RevocationRecord,
@@ -62,12 +63,20 @@ ROUND_RECORD_TYPES = (
     OverdueRecord,
     DecisionRecord,
     ModelRecord,
+    FailureRecord,
     KeyGenerationRecord,
     *UPGRADE_TYPES,
 )
 # A round has a bounded number of records of these types, so a member cannot use them to keep relocations
 # postponed.
-ROUND_PROGRESS_TYPES = (UpdateRecord, CloseRecord, ExclusionRecord, DecisionRecord, ModelRecord)
+ROUND_PROGRESS_TYPES = (
+    UpdateRecord,
+    CloseRecord,
+    ExclusionRecord,
+    DecisionRecord,
+    ModelRecord,
+    FailureRecord,
+)
 POSTPONED_TYPES = (RelocationRecord,)
 
 

@@ -31,7 +31,7 @@ Positive: TypeAlias = Annotated[int, Meta(ge=1, le=2**40)]
 Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Seconds: TypeAlias = Annotated[float, Meta(ge=0, le=10**9)]
 
-LEDGER_VERSION: Final = 3
+LEDGER_VERSION: Final = 4
 GROUP_KEY_VERSION: Final = 2
 GROUPS: tuple[Group, ...] = ("updates", "models")
 MEMBER_ROLES: tuple[MemberRole, ...] = get_args(MemberRole)

@@ -34,6 +34,7 @@ from fedvault.formats.encoding import (
     Unsigned,
     compute_digest,
 )
+from fedvault.formats.masking import RoundNorms
 from fedvault.formats.plans import MAX_ENTRY_COUNT, PlanValue
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundScoped, TaskName
 from fedvault.formats.statements import MAX_MEMBER_COUNT
@@ -305,12 +306,14 @@ class RollBack(Document, frozen=True, tag="roll_back"):
     """A change that returns a task to an earlier model.
 
     Ends the current round without a model, and opens the next on the model of `round_number`. In a finished
-    task, that model becomes the final one, and no round opens.
+    task, that model becomes the final one, and no round opens. `norms` are those of the model's manifest,
+    which a replay without history needs as the next round's baseline.
     """
 
     round_number: Unsigned
     fingerprint: Digest
     task: TaskName = DEFAULT_TASK
+    norms: RoundNorms | None = None
 
 
 class TagModel(Document, frozen=True, tag="tag_model"):

@@ -37,6 +37,7 @@ from fedvault.formats.round_records import (
 )
 from fedvault.formats.v1 import UpgradeRecord, Version1Record
 from fedvault.formats.v2 import Version2Record, Version3UpgradeRecord
+from fedvault.formats.v3 import Version3Record, Version4UpgradeRecord
 
 Record: TypeAlias = (
     UpdateRecord
@@ -71,9 +72,16 @@ Record: TypeAlias = (
     | KeyConfirmationRecord
     | Version1Record
     | Version2Record
+    | Version3Record
 )
-UPGRADE_TYPES = (UpgradeRecord, Version3UpgradeRecord)
-RECORD_KINDS = sorted(item.__struct_config__.tag for item in get_args(Record))
+UPGRADE_TYPES = (UpgradeRecord, Version3UpgradeRecord, Version4UpgradeRecord)
+
+
+def _get_type_kind(record_type: type[Record]) -> str:
+    return str(record_type.__struct_config__.tag).removeprefix("timed_").removeprefix("masked_")
+
+
+RECORD_KINDS = sorted(set(map(_get_type_kind, get_args(Record))))
 
 
 def compute_record_digest(record: Record) -> bytes:
@@ -82,7 +90,7 @@ def compute_record_digest(record: Record) -> bytes:
 
 def get_record_kind(record: Record) -> str:
     """Return the record's tag. A timed or masked record has the kind of the record that it extends."""
-    return str(record.__struct_config__.tag).removeprefix("timed_").removeprefix("masked_")
+    return _get_type_kind(type(record))
 
 
 def get_record_subject(record: Record) -> tuple[RoundId | None, str | None]:

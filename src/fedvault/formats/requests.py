@@ -277,6 +277,10 @@ class RoundQuery(RoundScoped, frozen=True, tag="round"):
     """
 
 
+class MaskedRoundQuery(RoundScoped, frozen=True, tag="masked_round"):
+    """A query for what any round has pinned. Answer: its MaskedRound, or None if it is not masked."""
+
+
 class BlobQuery(RoundScoped, frozen=True, tag="blob"):
     """A query for a certified blob and its holders. Answer: the BlobEntry, or None."""
 
@@ -295,7 +299,8 @@ class EvidenceQuery(Struct, frozen=True, tag="evidence"):
 class FingerprintQuery(Struct, frozen=True, tag="fingerprint"):
     """A query for a member's earlier use of a fingerprint.
 
-    Answer: the FingerprintEntry of the member's latest update with that fingerprint, or None.
+    Answer: the FingerprintEntry of the member's latest update with that fingerprint or
+    `adapter_fingerprint`, or None.
     """
 
     member: Name
@@ -408,6 +413,7 @@ class FinishedTasksQuery(Struct, frozen=True, tag="finished_tasks"):
 Query: TypeAlias = (
     FinishedTasksQuery
     | RoundQuery
+    | MaskedRoundQuery
     | BlobQuery
     | EvidenceQuery
     | AuditsQuery

@@ -11,7 +11,9 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Code
 from fedvault.formats.config import MEMBER_ROLES, Auditor, Config, Group, Member
+from fedvault.formats.masking import MaskedRound
 from fedvault.formats.plans import Plan
+from fedvault.formats.requests import MaskedRoundQuery
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.founding.settings import ConsortiumSettings
 from fedvault.governance.descriptions import get_parameters
@@ -216,7 +218,10 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
         changes += draft_dismissals(ledger.head.state, name)
     if draft.rollback_round is not None:
         _, entry = await locate_blob(ledger, draft.rollback_round, MODEL_MEMBER)
-        changes.append(formats.RollBack(draft.rollback_round, entry.fingerprint, ledger.task))
+        query = MaskedRoundQuery(ledger.get_round_id(draft.rollback_round))
+        masked_round = await ledger.run_query(query, MaskedRound | None, ledger.head)
+        norms = masked_round and masked_round.decided_norms
+        changes.append(formats.RollBack(draft.rollback_round, entry.fingerprint, ledger.task, norms))
     changes += _list_task_states(draft)
     changes += await draft_auditor_approvals(ledger, changes, draft.approved_auditors, draft.withheld_tasks)
     if not changes:

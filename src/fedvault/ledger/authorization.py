@@ -25,6 +25,7 @@ from fedvault.formats.statements import (
 from fedvault.ledger.placement import is_within_caps
 
 RETRAINING_ADVICE = "train again with another seed or other data"
+MASKED_REASONS = ("projection_mismatch", "seed_mismatch", "over_bound")
 
 
 def check_unfinished(current_round: RoundState) -> None:
@@ -114,17 +115,27 @@ def _check_blob(genesis: Genesis, round_config: Config, blob: Blob) -> None:
 def check_statement(
     genesis: Genesis, round_state: RoundState, round_config: Config, statement: Statement
 ) -> None:
-    """Check that `statement` is for the open round, and matches that round's settings."""
+    """Check that `statement` is for the open round, and matches that round's settings.
+
+    The claims of a masked statement also need `MaskParameters.check_masking`.
+    """
     check_round_open(round_state, statement.round_number)
     round_config.get_trainer(statement.member)
     if round_state.parent is None or statement.parent != round_state.parent.fingerprint:
         raise RefusedError(
             f"{statement.parent.hex()} is not the parent of round {round_state.number}", "replay"
         )
-    if statement.spec_digest != genesis.get_definition(round_config).spec_digest:
+    definition = genesis.get_definition(round_config)
+    if statement.spec_digest != definition.spec_digest:
         raise InvalidInputError("the statement names another adapter spec")
-    _check_key_generation(round_config, "updates", statement.key_generation)
+    if (statement.masking is not None) != round_config.is_masked:
+        raise InvalidInputError(
+            f"round {round_state.round_id} takes only {round_config.rounds.privacy} updates"
+        )
+    _check_key_generation(round_config, statement.key_group, statement.key_generation)
     _check_blob(genesis, round_config, statement.blob)
+    if statement.masking and (size := statement.blob.header.size) != definition.masked_shape:
+        raise InvalidInputError(f"the masked update has {size}, expected {definition.masked_shape}")
 
 
 def is_signed_by_aggregator(
@@ -165,12 +176,20 @@ def check_round_closed(round_state: RoundState, round_number: int) -> None:
         raise RefusedError(f"round {round_number} is not closed yet", "round_not_open")
 
 
+def is_plaintext_manifest(manifest: Manifest) -> bool:
+    """Return whether `manifest` has no field or reason of a masked round."""
+    return manifest.norms is None and not any(item.reason in MASKED_REASONS for item in manifest.excluded)
+
+
 def check_decision(round_state: RoundState, round_config: Config, manifest: Manifest) -> None:
     """Check that `manifest` accounts for exactly the input set of the closed round."""
     check_round_closed(round_state, manifest.round_number)
     parent = round_state.parent
     if manifest.parent != (parent and parent.fingerprint) or manifest.rule != round_config.rule:
         raise InvalidInputError("the manifest's parent or rule is not the round's")
+    privacy = round_config.rounds.privacy if parent else "plaintext"
+    if manifest.privacy != privacy or (privacy == "plaintext" and not is_plaintext_manifest(manifest)):
+        raise InvalidInputError(f"the manifest is not that of a {privacy} round")
     if manifest.unreadable_members != round_state.unreadable_members:
         raise InvalidInputError("the manifest does not name the round's exclusion records")
     input_set, excluded = round_state.get_input_set(), [item.member for item in manifest.excluded]

@@ -1,7 +1,7 @@
-"""The rules against an exact copy of another member's update, and against a near copy in a second task.
+"""The rule against an exact copy of another member's update, in a plaintext round.
 
-They need history, and version 3. Anyone who learns a fingerprint during an upload can certify it first, so
-the order of two certificates does not identify the author. The first rule uses only facts that such a
+It needs history, and version 3. Anyone who learns a fingerprint during an upload can certify it first, so
+the order of two certificates does not identify the author. The rule uses only facts that such a
 certificate cannot fake (journal/960).
 """
 
@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from fedvault.errors import RefusedError
 from fedvault.formats.config import Config
 from fedvault.formats.state import FingerprintEntry, RoundState
-from fedvault.formats.statements import ComparedRequest, SignedStatement
 from fedvault.ledger.authorization import RETRAINING_ADVICE
 from fedvault.ledger.tables import Table, Tables, build_key
 
@@ -59,24 +58,3 @@ def check_no_copy(tables: Tables, config: Config, round_state: RoundState, finge
             f"where it {cause}",
             "replay",
         )
-
-
-def record_parent_use(tables: Tables, config: Config, signed: SignedStatement, ledger_index: int) -> None:
-    """Raise RefusedError unless the sender has compared the update with its latest one on the same parent.
-
-    Only the sender can detect a near copy, and two copies of its home share no lock. A task that is created
-    later needs no row, because every check for that task sees this certificate.
-    """
-    statement = signed.statement
-    key = build_key(Table.PARENT_USE, statement.parent, statement.member)
-    task, index = tables.get(key, tuple[str, int]) or (statement.task, 0)
-    if task != statement.task and not (
-        isinstance(signed, ComparedRequest) and signed.compared_index >= index
-    ):
-        raise RefusedError(
-            f"update {statement.fingerprint.hex()} may be a replay: {statement.member!r} has not compared it "
-            f"with its update at ledger index {index}, which has the same parent in the task {task!r}",
-            "replay",
-        )
-    if len(config.task_names) > 1 or task != statement.task:
-        tables.put(key, (statement.task, ledger_index))

@@ -16,12 +16,12 @@ from fedvault.formats.round_records import (
     ModelRecord,
     OverdueRecord,
 )
-from fedvault.formats.state import DecisionLink, FingerprintEntry
+from fedvault.formats.state import DecisionLink
 from fedvault.formats.statements import ApprovedManifest, Manifest, MemberSignatures
 from fedvault.ledger import authorization, copies, rounds
+from fedvault.ledger.adapter_uses import mark_use
 from fedvault.ledger.model_holders import ModelHolders
 from fedvault.ledger.proofs import verify_quorum
-from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition
 
 
@@ -40,7 +40,7 @@ def _check_votes(
         verify_quorum(keys, tag, transition.genesis.consortium_id, value, record.votes)
 
 
-def _check_first_committee(
+def check_first_committee(
     transition: Transition, tag: Tag, value: object, signatures: MemberSignatures
 ) -> None:
     if transition.verify_signatures:
@@ -97,11 +97,9 @@ def apply_exclusion(transition: Transition, record: ExclusionRecord) -> None:
 def mark_disclosed(transition: Transition, manifest: Manifest) -> None:
     """Readers can get the model from the decision on, so not even a rollback releases its inputs."""
     for item in manifest.inputs:
-        key = build_key(Table.FINGERPRINT, item.fingerprint, item.member)
-        if entry := transition.tables.get(key, FingerprintEntry):
-            transition.tables.put(key, disclosed := replace(entry, is_disclosed=True))
-            if transition.config.version > 2:
-                copies.record_use(transition.tables, item.fingerprint, disclosed)
+        use = mark_use(transition.tables, item.member, item.fingerprint, is_disclosed=True)
+        if use and transition.config.version > 2 and manifest.privacy == "plaintext":
+            copies.record_use(transition.tables, item.fingerprint, use)
 
 
 def apply_decision(transition: Transition, record: DecisionRecord) -> None:
@@ -110,7 +108,7 @@ def apply_decision(transition: Transition, record: DecisionRecord) -> None:
     authorization.check_decision(transition.state.round, transition.round_config, decision)
     if decision.model is not None:
         raise InvalidInputError("a decision names no model")
-    _check_first_committee(transition, Tag.DECISION, decision, record.signatures)
+    check_first_committee(transition, Tag.DECISION, decision, record.signatures)
     if is_model_due(transition.state.round, transition.round_config, decision.inputs):
         mark_disclosed(transition, decision)
     link = DecisionLink(transition.ledger_index, compute_digest(Tag.DECISION, decision))
@@ -125,7 +123,7 @@ def _check_holders(transition: Transition, record: ModelRecord) -> None:
     )
     approvals = attested.approvals if isinstance(attested, ApprovedManifest) else ()
     if (count := holders.count_substitutes(list_holders(record.receipts))) or approvals:
-        _check_first_committee(transition, Tag.SUBSTITUTE_HOLDERS, (round_id, count), approvals)
+        check_first_committee(transition, Tag.SUBSTITUTE_HOLDERS, (round_id, count), approvals)
 
 
 def certify_model(transition: Transition, record: ModelRecord) -> None:

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import Config, Member
-from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.encoding import ZERO_DIGEST, Tag, compute_digest, encode
+from fedvault.formats.masking import MaskedRound
 from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id
 from fedvault.formats.round_records import Revocation
 from fedvault.formats.state import AFTER_LAST_ROUND, ModelReference, OpenProposal, RollbackEntry, State
@@ -30,6 +31,7 @@ from fedvault.ledger.governance_changes import (
     get_public_keys,
 )
 from fedvault.ledger.key_replacements import record_key_replacements
+from fedvault.ledger.masked_rows import find_masked_round
 from fedvault.ledger.proposal_conflicts import check_no_conflict
 from fedvault.ledger.readers import list_left_groups, request_due_rotations
 from fedvault.ledger.risks import (
@@ -110,7 +112,12 @@ def _put_config(transition: Transition, config: Config) -> None:
 
 def _roll_back(transition: Transition, change: formats.RollBack) -> None:
     """A finished task opens no round. Once it has left the state, `set_final_model` applies the rollback."""
-    transition.check_model(build_round_id(change.task, change.round_number), change.fingerprint)
+    round_id = build_round_id(change.task, change.round_number)
+    transition.check_model(round_id, change.fingerprint)
+    if transition.has_history:
+        restored = find_masked_round(transition.tables, round_id, transition.ledger_index)
+        if encode(change.norms) != encode(restored and restored.decided_norms):
+            raise InvalidInputError(f"the rollback's norms are not those of the manifest of model {round_id}")
     if transition.config.version < 3:
         transition.select_task(change.task)
         check_unfinished(transition.state.round)
@@ -123,7 +130,7 @@ def _roll_back(transition: Transition, change: formats.RollBack) -> None:
         transition.state = replace(state, all_rollbacks=(*state.all_rollbacks, rollback))
     if ended_round != AFTER_LAST_ROUND:
         transition.select_task(change.task)
-        transition.end_round(model)
+        transition.end_round(model, MaskedRound(round_id, ZERO_DIGEST, decided_norms=change.norms))
     elif current:
         transition.put_round(replace(current, parent=model))
 
@@ -163,7 +170,11 @@ def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
         return
     if not had_committee:
         # The round opened with too few participants, and has been paused since.
-        transition.put_round_config(config)
+        if config.is_masked and round_state.parent:
+            # A masked round's context pins its trainers.
+            transition.end_round(round_state.parent)
+        else:
+            transition.put_round_config(config)
         return
     missing_slot_count = count_missing_slots(config, round_config.storage)
     if round_state.parent is None:

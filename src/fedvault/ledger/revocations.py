@@ -10,6 +10,7 @@ from fedvault.formats.governance import AnnulRevocation, EraseUpdate
 from fedvault.formats.round_ids import RoundId, build_round_id
 from fedvault.formats.round_records import Revocation, RevocationRecord
 from fedvault.formats.state import BlobEntry, FingerprintEntry, RetractionKind, RoundState, UpdateEntry
+from fedvault.ledger.adapter_uses import find_adapter_fingerprint, find_use, mark_use
 from fedvault.ledger.retractions import append_revocation, get_annulment_prefix, is_revocation_final
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Transition
@@ -47,8 +48,24 @@ def _build_annulment_key(revocation: Revocation) -> bytes:
 
 
 def _mark_fingerprint(transition: Transition, revocation: Revocation, *, is_revoked: bool) -> None:
-    if usage := transition.tables.get(key := _build_usage_key(revocation), FingerprintEntry):
-        transition.tables.put(key, replace(usage, is_revoked=is_revoked))
+    mark_use(transition.tables, revocation.member, revocation.fingerprint, is_revoked=is_revoked)
+
+
+def _check_latest_certificate(transition: Transition, revocation: Revocation) -> None:
+    """Raise RefusedError if the adapter has a later, unrevoked certificate with another fingerprint.
+
+    Masks give each certificate of an adapter its own fingerprint. A replay without history, and a reader of
+    the chain of revocations, can only relate a revocation to the fingerprint that it names.
+    """
+    tables, member = transition.tables, revocation.member
+    use = find_use(tables, member, find_adapter_fingerprint(tables, member, revocation.fingerprint))
+    latest = find_blob(transition, use.round_id, member) if use and not use.is_revoked else None
+    if latest and latest.fingerprint != revocation.fingerprint:
+        raise RefusedError(
+            f"{member!r} submitted that adapter again in round {latest.blob.header.round_id}; "
+            "revoke the update of that round first",
+            "conflict",
+        )
 
 
 def _find_current_round(transition: Transition, revocation: Revocation) -> RoundState | None:
@@ -93,6 +110,8 @@ def revoke_update(
     assert round_state
     if entry.revoked_index is not None and not _is_mark_annulled(transition, round_state, revocation):
         raise DuplicateRecordError(entry.revoked_index)
+    if transition.has_history:
+        _check_latest_certificate(transition, revocation)
     _put_revoked_index(transition, round_state, entry, transition.ledger_index)
     _mark_fingerprint(transition, revocation, is_revoked=True)
 

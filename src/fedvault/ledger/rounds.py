@@ -16,9 +16,10 @@ from fedvault.formats.round_records import (
     TimedCloseRecord,
     UpdateRecord,
 )
-from fedvault.formats.state import BlobEntry, FingerprintEntry, ModelReference, RoundState, State, UpdateEntry
+from fedvault.formats.state import BlobEntry, ModelReference, RoundState, State, UpdateEntry
 from fedvault.formats.statements import CertificationRequest, PublishedManifest
 from fedvault.ledger import authorization, copies
+from fedvault.ledger.adapter_uses import find_use, put_use
 from fedvault.ledger.proofs import verify_votes
 from fedvault.ledger.round_keys import check_submit_key_count
 from fedvault.ledger.tables import Table, build_key
@@ -63,16 +64,15 @@ def certify_update(transition: Transition, record: UpdateRecord) -> None:
     if transition.has_history:
         # A partial row can be full without the round's first keys, and would refuse a valid update.
         check_submit_key_count(tables, statement.round_id, transition.config.members_by_name[member])
-    fingerprint_key = build_key(Table.FINGERPRINT, fingerprint, member)
-    if earlier := tables.get(fingerprint_key, FingerprintEntry):
-        authorization.check_replay(earlier, transition.state, member, fingerprint)
-    use = FingerprintEntry(round_state.round_id, statement.parent, is_revoked=False)
-    if transition.config.version > 2:
+    has_copy_rules = transition.config.version > 2 and not statement.masking
+    if earlier := find_use(tables, member, statement.adapter_fingerprint):
+        authorization.check_replay(earlier, transition.state, member, statement.adapter_fingerprint)
+    if has_copy_rules:
         copies.check_no_copy(tables, transition.config, round_state, fingerprint)
+    use = put_use(tables, statement)
+    if has_copy_rules:
         copies.record_use(tables, fingerprint, use)
-        copies.record_parent_use(tables, transition.config, record.signed, transition.ledger_index)
     _certify_blob(transition, statement.blob, fingerprint, record.receipts)
-    tables.put(fingerprint_key, use)
     entry = UpdateEntry(member, fingerprint, transition.ledger_index)
     transition.put_round(replace(round_state, updates=(*round_state.updates, entry)))
 

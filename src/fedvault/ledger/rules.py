@@ -26,6 +26,7 @@ from fedvault.ledger import (
     evidence,
     governance,
     group_keys,
+    masked_rounds,
     node_states,
     notable_changes,
     repair,
@@ -39,6 +40,7 @@ from fedvault.ledger.round_storage import end_outdated_rounds
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1.rules import VERSION_1_RULES
 from fedvault.ledger.v2.rules import VERSION_2_RULES
+from fedvault.ledger.v3.rules import VERSION_3_RULES, refuse_masked_evidence
 
 # The current rule of each kind of record, by the version that introduced the kind.
 _VERSION_1_KINDS: dict[type, Rule] = {
@@ -72,12 +74,24 @@ _VERSION_3_KINDS: dict[type, Rule] = {
     EmptyStartRecord: node_states.apply_empty_start,
     round_records.OverdueRecord: decisions.apply_overdue,
 }
+# Version 4's new kinds, and those whose rule it extends.
+_VERSION_4_KINDS: dict[type, Rule] = {
+    round_records.UpdateRecord: masked_rounds.apply_update,
+    round_records.MaskedUpdateRecord: masked_rounds.apply_update,
+    round_records.DecisionRecord: masked_rounds.apply_decision,
+    round_records.ModelRecord: masked_rounds.apply_model,
+    round_records.MaskedModelRecord: masked_rounds.apply_model,
+    round_records.FailureRecord: masked_rounds.apply_failure,
+}
 _ALL_VERSION_2_RULES = _VERSION_1_KINDS | _VERSION_2_KINDS | VERSION_2_RULES
 RULES_BY_VERSION: dict[int, dict[type, Rule]] = {
-    1: {kind: rule for kind, rule in _ALL_VERSION_2_RULES.items() if kind in _VERSION_1_KINDS}
-    | VERSION_1_RULES,
-    2: _ALL_VERSION_2_RULES,
-    3: _VERSION_1_KINDS | _VERSION_2_KINDS | _VERSION_3_KINDS,
+    1: refuse_masked_evidence(
+        {kind: rule for kind, rule in _ALL_VERSION_2_RULES.items() if kind in _VERSION_1_KINDS}
+        | VERSION_1_RULES
+    ),
+    2: refuse_masked_evidence(_ALL_VERSION_2_RULES),
+    3: refuse_masked_evidence(_VERSION_1_KINDS | _VERSION_2_KINDS | _VERSION_3_KINDS | VERSION_3_RULES),
+    4: _VERSION_1_KINDS | _VERSION_2_KINDS | _VERSION_3_KINDS | _VERSION_4_KINDS,
 }
 # The rules of these records run with the task of their round selected, which must not have finished.
 RUNNING_TASK_TYPES = (
@@ -88,6 +102,7 @@ RUNNING_TASK_TYPES = (
     round_records.OverdueRecord,
     round_records.DecisionRecord,
     round_records.ModelRecord,
+    round_records.FailureRecord,
 )
 
 

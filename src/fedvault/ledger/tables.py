@@ -17,9 +17,12 @@ class Table(Enum):
 
     TAG = b"A"  # ledger index, task and name in lower case: TagEntry
     CLOSE_TIME = b"C"  # round: Unix time in ms
+    ADAPTER = b"D"  # masked fingerprint, member: its `adapter_fingerprint`
     EVALUATION = b"E"  # round, member: EvaluationEntry
     FIRST_USE = b"F"  # fingerprint, task: FingerprintEntry of any member; see `ledger.copies`
+    MASKING = b"K"  # task and member: Masking of its latest update
     NOTABLE_CHANGE = b"L"  # kind, organization and task: NotableChange
+    MASKED_ROUND = b"M"  # round: MaskedRoundEntry
     NODE_STATES = b"N"  # config digest: (digest of its CONFIG row, the nodes' states that this row lacks)
     PARENT_USE = b"P"  # parent fingerprint, member: (task, ledger index) of its latest update
     ROUND_KEYS = b"S"  # round, key name and member: the keys that the member has held during the round

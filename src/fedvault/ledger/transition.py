@@ -12,6 +12,7 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.config import GROUPS, MAX_UPDATES_ROTATION_ROUNDS, Config, Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.masking import MaskedRound
 from fedvault.formats.plans import parse_plan
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, build_round_id, split_round_id
 from fedvault.formats.signatures import is_signature_valid
@@ -26,8 +27,10 @@ from fedvault.formats.state import (
 )
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.config_rows import find_config, put_config_row
+from fedvault.ledger.masked_rows import put_masked_round_row
 from fedvault.ledger.round_keys import record_replaced_keys
 from fedvault.ledger.tables import PartialTables, Table, Tables, build_key
+from fedvault.masking.rounds import open_masked_round
 
 
 class DuplicateRecordError(FedvaultError):
@@ -189,13 +192,32 @@ class Transition:
         put_config_row(self.tables, config)
 
     def put_round_config(self, config: Config) -> None:
-        """Replace the config of the current round, which must have no update yet."""
+        """Replace the config of the current round, which must have no update yet.
+
+        A masked round keeps its context, for which a statement may exist, so only its group keys may differ.
+        """
         self.round_configs = {**self.round_configs, config.task.name: config}
         self.put_round(replace(self.state.round, config_digest=config.digest))
         put_config_row(self.tables, config)
 
-    def end_round(self, next_parent: ModelReference | None) -> None:
-        """End the round with this record, and open the next on `next_parent`, unless the task is finished."""
+    def _put_masked_rounds(self, *masked_rounds: MaskedRound) -> None:
+        """Replace the selected task's entry of `State.masked_rounds`."""
+        others = (item for item in self.state.masked_rounds if item.task != self.state.task)
+        entries = sorted((*others, *masked_rounds), key=lambda item: item.task)
+        self.state = replace(self.state, masked_rounds=tuple(entries))
+
+    def put_masked_round(self, masked_round: MaskedRound) -> None:
+        self._put_masked_rounds(masked_round)
+        put_masked_round_row(self.tables, masked_round, self.ledger_index)
+
+    def end_round(self, next_parent: ModelReference | None, parent_round: MaskedRound | None = None) -> None:
+        """End the round with this record, and open the next on `next_parent`, unless the task is finished.
+
+        After a rollback, `parent_round` has the restored model's norms, and replaces the ended round.
+        """
+        previous, has_model = self.state.masked_round, next_parent != self.state.round.parent
+        if parent_round:
+            previous, has_model = parent_round, True
         task = self.config.task
         if task.state != "finished" and self.state.round.number >= (
             parse_plan(task.plan).last_round or math.inf
@@ -212,6 +234,10 @@ class Transition:
         self.state = replace(self.state, overdue_rounds=overdue_rounds)
         self.round_configs = {**self.round_configs, ended.task: config}
         self.put_round(ended)
+        self._put_masked_rounds()
+        if config.is_masked and opened.phase == "open":
+            pinned = self.genesis.consortium_id, self.state.epoch, opened, config
+            self.put_masked_round(open_masked_round(*pinned, previous, has_model))
         if config.version > 1 and opened.number % config.rounds.key_rotation_rounds == 0:
             # The opened round keeps the old generations, so the aggregators have a round to replace them.
             self.put_config(config.request_rotation(*GROUPS))

@@ -5,9 +5,12 @@ from fedvault.formats.config import LEDGER_VERSION, Config
 from fedvault.formats.records import UPGRADE_TYPES, Record
 from fedvault.formats.round_records import RestartRecord
 from fedvault.formats.v2 import Version3UpgradeRecord
+from fedvault.formats.v3 import Version4UpgradeRecord
 from fedvault.ledger.heads import ChainHead
 from fedvault.ledger.tables import Tables
 from fedvault.ledger.v1.upgrade import derive_upgrade_record
+
+_UPGRADES: dict[int, Record] = {2: Version3UpgradeRecord(), 3: Version4UpgradeRecord()}
 
 
 def check_upgraded(config: Config, record: Record) -> None:
@@ -25,4 +28,4 @@ def find_next_upgrade(head: ChainHead, tables: Tables) -> Record | None:
     """Return the only valid upgrade record after `head`, or None if it has LEDGER_VERSION."""
     if head.config.version == 1:
         return derive_upgrade_record(tables, head.state.round)
-    return Version3UpgradeRecord() if head.config.version == 2 else None
+    return _UPGRADES.get(head.config.version)

@@ -65,6 +65,7 @@ def _is_equivalent(submitted: Record, committed: Record) -> bool:
         "overdue",
         "decision",
         "model",
+        "failure",
         "evidence",
         "attestation_evidence",
         "partition_evidence",
@@ -459,7 +460,9 @@ class LedgerClient:
         def verify(located: requests.LocatedRecord) -> None:
             self.verifier.verify_record(located.proof)
             record = located.proof.record
-            _require((type(record), *get_record_subject(record)) == (expected[0], round_id, expected[1]))
+            _require(
+                isinstance(record, expected[0]) and get_record_subject(record) == (round_id, expected[1])
+            )
 
         located: requests.LocatedRecord = await self._fetch(
             lambda wait_ms: requests.FindRecord(round_id, member, self.verifier.epoch, wait_ms),

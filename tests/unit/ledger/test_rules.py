@@ -217,7 +217,7 @@ def test_manifest_must_account_for_exactly_the_input_set(consortium, ledger):
         {"inputs": inputs[1:], "excluded": (Exclusion(MEMBERS[1], "non_finite"),)},
         {"model": None},
         {"parent": bytes(32)},
-        {"rule": "mean"},
+        {"method": "mean"},
         {"model": replace(model, key_generation=1)},
         {"model": replace(model, blob=updates[1].signed.statement.blob)},
     ]

@@ -31,6 +31,7 @@ from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.erasures import list_further_erasures
 from fedvault.ledger.group_keys import build_group_key_row
 from fedvault.ledger.key_replacements import list_key_replacements
+from fedvault.ledger.masked_rows import find_masked_round
 from fedvault.ledger.proposal_conflicts import check_no_conflict
 from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_end_key, build_key
@@ -167,6 +168,8 @@ class LedgerQueries:
                     for entry in ended.updates
                 )
                 return replace(ended, updates=updates)
+            case requests.MaskedRoundQuery(round_id):
+                return find_masked_round(tables, round_id, record_count)
             case requests.BlobQuery(round_id, member):
                 entry = tables.get(build_key(Table.BLOB, round_id, member), BlobEntry)
                 return entry if entry and entry.ledger_index < record_count else None

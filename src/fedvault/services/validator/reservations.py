@@ -59,7 +59,8 @@ class Reservations:
         check_sender(self._ledger.genesis, head.config, signed)
         check_round_open(head.state.round, statement.round_number)
         # The ledger would refuse the update, and a reservation would keep the member from submitting another.
-        check_no_copy(self._ledger.tables, head.config, head.state.round, statement.fingerprint)
+        if not head.round_config.is_masked:
+            check_no_copy(self._ledger.tables, head.config, head.state.round, statement.fingerprint)
         return statement.task, statement.round_number, statement.member
 
     def register_upload(self, sender: bytes, upload: StoredUpload) -> list[StoredUpload] | None:

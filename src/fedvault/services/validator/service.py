@@ -265,6 +265,8 @@ class Validator:
             for message in request.messages:
                 self._driver.add_event(MessageReceived(sender, message))
             return None
+        if isinstance(request, requests.SubmitRecord) and identity.role == "inspector":
+            raise RefusedError("an inspector's server may submit no record", "unauthorized")
         if isinstance(request, requests.GetStatus):
             return self._get_status(request.task)
         # Blocks verify themselves, and may be what the others need to learn this validator's new key.
