@@ -116,6 +116,7 @@ class Tag(Enum):
     INSPECTION = b"fedvault/4/inspection\0"
     ROUND_FAILURE = b"fedvault/4/round-failure\0"
     DELTA_KEY = b"fedvault/4/delta-key\0"
+    SEED_STORAGE = b"fedvault/4/seed-storage\0"
 
 
 encode = msgspec.msgpack.Encoder().encode

@@ -1,1 +1,1 @@
-"""The validator, storage node and aggregator processes."""
+"""The validator, storage node, aggregator and inspector processes."""

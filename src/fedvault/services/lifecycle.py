@@ -32,7 +32,7 @@ logger = logging.getLogger(__name__)
 class ServiceOptions:
     """The arguments of a server process.
 
-    `key_name` selects the process's key in `home`: validator, storage-N or aggregator.
+    `key_name` selects the process's key in `home`: validator, storage-N, aggregator or inspector.
     `listen_address` defaults to the address that the ledger has for that key. A service is a coroutine
     function of these options. It runs until it is cancelled, and then releases what it holds.
     """
@@ -63,6 +63,9 @@ class ServiceOptions:
         return ledger
 
     def find_endpoint(self, config: Config) -> Endpoint | None:
+        if self.key_name == "inspector":
+            inspector = config.active_inspectors.get(self.home.name)
+            return inspector.endpoint if inspector else None
         member = config.members_by_name.get(self.home.name)
         process = format_aggregator_process(self.machine_index) if self.machine_index else self.key_name
         return dict(list_endpoints(member)).get(f"{member.name}-{process}") if member else None

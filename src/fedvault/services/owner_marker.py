@@ -18,6 +18,7 @@ UNUSED_KEY_FILE_NAME = "unused-storage-key"
 _ROLE_FILE_PATTERNS = {
     "validator": ("votes.log", "ledger.sqlite"),
     "storage": ("assignments.sqlite", "shards/*/*.shard", "trash/*.shard"),
+    "inspector": ("seeds/*.seeds",),
 }
 
 logger = logging.getLogger(__name__)

@@ -23,6 +23,7 @@ SERVICE_FUNCTIONS = {
     "validator": "run_validator",
     "storage": "run_storage_node",
     "aggregator": "run_aggregator",
+    "inspector": "run_inspector",
 }
 
 logger = logging.getLogger(__name__)
@@ -30,8 +31,10 @@ logger = logging.getLogger(__name__)
 
 def get_role(key_name: str) -> str:
     """Return the role of the process whose key is `key_name`."""
-    if not re.fullmatch(r"validator|aggregator|storage-[0-9]+", key_name):
-        raise InvalidInputError(f"the role is {key_name!r}, expected validator, aggregator or storage-N")
+    if not re.fullmatch(r"validator|aggregator|inspector|storage-[0-9]+", key_name):
+        raise InvalidInputError(
+            f"the role is {key_name!r}, expected validator, aggregator, inspector or storage-N"
+        )
     return key_name.partition("-")[0]
 
 
@@ -64,6 +67,11 @@ def _check_role(options: ServiceOptions) -> None:
     home, key_name = options.home, options.key_name
     if home.get_key_path(key_name).exists():
         return
+    if key_name == "inspector":
+        raise InvalidInputError(
+            f"{home.get_key_path(key_name)} does not exist: {home.name!r} has no inspector; "
+            "see Inspectors in docs/operations.md"
+        )
     config = home.genesis.config
     if (member := config.members_by_name.get(home.name)) and key_name not in get_endpoints(member):
         raise InvalidInputError(

@@ -8,16 +8,30 @@ import click
 from fedvault.cli.options import DIRECTORY, format_examples, home_option, json_option
 
 
+def _check_local_directory(context: click.Context, parameter: click.Parameter, directory: Path) -> Path:
+    """A Path has already merged the slashes of `s3://bucket`, so the scheme is its first part."""
+    if directory.parts and re.fullmatch(r"[A-Za-z][A-Za-z0-9+.-]*:", directory.parts[0]):
+        raise click.BadParameter(f"{directory.parts[0]}// is a URL, expected a directory on a mounted disk")
+    return directory
+
+
 @click.command(
     epilog=format_examples(
         "serve validator --home /etc/fedvault --data-directory /var/lib/fedvault/validator",
         "serve storage-2 --home /etc/fedvault --data-directory /mnt/disk2 --listen 0.0.0.0:7404",
         "serve aggregator --machine 2 --home /etc/fedvault --data-directory /var/lib/fedvault/aggregator-2",
+        "serve inspector --home /etc/fedvault --data-directory /var/lib/fedvault/inspector",
     )
 )
 @click.argument("role")
 @home_option
-@click.option("--data-directory", type=DIRECTORY, required=True, help="Used by this process alone.")
+@click.option(
+    "--data-directory",
+    type=DIRECTORY,
+    required=True,
+    callback=_check_local_directory,
+    help="Used by this process alone.",
+)
 @click.option("--listen", metavar="HOST:PORT", help="Default: the process's address on the ledger.")
 @click.option("--machine", type=click.IntRange(0), help="The index of this aggregator machine. Default: 0.")
 @click.option(
@@ -31,7 +45,7 @@ from fedvault.cli.options import DIRECTORY, format_examples, home_option, json_o
 def serve(
     role: str, home: Path, data_directory: Path, listen: str | None, machine: int | None, log_level: str
 ) -> None:
-    """Run one server until SIGTERM. ROLE is validator, aggregator or storage-N.
+    """Run one server until SIGTERM. ROLE is validator, aggregator, inspector or storage-N.
 
     The ROLE aggregator-N is short for aggregator --machine N.
     """

@@ -1,0 +1,1 @@
+"""The inspector, which checks the norms of masked updates and holds their seeds."""
