@@ -33,7 +33,6 @@ from fedvault.client import (
     training_rounds,
 )
 from fedvault.client.kept_updates import UpdateKeeper
-from fedvault.client.parents import check_rounded_parent, list_16_bit_dtypes
 from fedvault.client.session import Session
 from fedvault.client.stage_log import run_with_stage_log
 from fedvault.client.unchecked_submission import submit_unchecked_update
@@ -229,6 +228,24 @@ class Client:
             _caller_exit.reset(token)
             caller_exit.set_result(None)
 
+    def _read_parent(
+        self, parent: Adapter | results.Model | None
+    ) -> tuple[tuple[bytes, ...], memoryview | None]:
+        """Return the fingerprints of `parent`, and its payload unless that was changed in place."""
+        from fedvault.adapters.reader import build_payload
+
+        if parent is None:
+            return (), None
+        if isinstance(parent, results.Model):
+            fingerprint = bytes.fromhex(parent.fingerprint)
+            is_unchanged = compute_fingerprint(parent.payload, parent.blob_size) == fingerprint
+            return (fingerprint,), parent.payload if is_unchanged else None
+        definition = self.session.definition
+        buffer = self.session.buffers.allocate(definition.model_shape.length)
+        payload = build_payload(parent, replace(definition.spec, dtype="float32"), output=buffer)
+        earlier = list_version_1_fingerprints(self.session.genesis, payload)
+        return (compute_fingerprint(payload), *earlier), payload
+
     @check_arguments
     def submit_update(
         self,
@@ -263,35 +280,18 @@ class Client:
         self.run(session.connect_holders(round_number), timeout)
         elapsed_seconds = time.monotonic() - start_time
         spec = session.definition.spec
-        buffer, parents = session.buffers.allocate(session.definition.update_length), list[bytes]()
+        buffer = session.buffers.allocate(session.definition.update_length)
         try:
-            if isinstance(parent, results.Model):
-                parents = [bytes.fromhex(parent.fingerprint)]
-            elif parent is not None:
-                model = build_payload(parent, replace(spec, dtype="float32"), output=buffer)
-                parents = [compute_fingerprint(model), *list_version_1_fingerprints(genesis, model)]
+            parents, parent_payload = self._read_parent(parent)
             payload = build_payload(adapter, spec, skip_checks=skip_checks, output=buffer)
             if isinstance(adapter, Mapping) and "peft" in sys.modules and not skip_checks:
                 from fedvault.adapters.source_models import check_source_model
 
                 check_source_model(PayloadLayout(spec).get_tensors(payload), spec)
-            lacks_parent_values = False
-            if parent is not None and not skip_checks and list_16_bit_dtypes(spec, payload):
-                if not isinstance(parent, results.Model):
-                    # `payload` has overwritten the parent, unless that is longer than `buffer`.
-                    if spec.dtype == "float32":
-                        model = build_payload(parent, spec)
-                    check_rounded_parent(spec, payload, PayloadLayout(spec, "float32").get_tensors(model))
-                elif compute_fingerprint(parent.payload, parent.blob_size) == parents[0]:
-                    # The caller can have replaced the items of `parent.tensors`.
-                    tensors = PayloadLayout(parent.spec, "float32").get_tensors(parent.payload)
-                    check_rounded_parent(spec, payload, tensors)
-                else:
-                    lacks_parent_values = True
         except InvalidInputError as error:
             raise InvalidInputError(f"{error}{tasks.describe_task_selection(session.ledger.head)}") from error
         parent_task = task_selection.find_parent_task(parent)
-        origin = Origin(round_number, tuple(parents), parent_task, reference, max_round, lacks_parent_values)
+        origin = Origin(round_number, parents, parent_task, reference, max_round, parent_payload)
         update, log = NewUpdate(genesis, payload, origin), TrainingLog(self.home, self.task)
         submit = submit_unchecked_update if skip_checks else submission.submit_update
         with (
@@ -417,9 +417,25 @@ class Client:
     def get_update(
         self, round_number: RoundNumber, member: str, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
     ) -> results.Update:
-        """Return a certified update. Auditors may read any, and a member its own."""
+        """Return a certified update. Auditors may read any, and a member its own and every masked one."""
         check_text("member", member, MAX_NAME_BYTES)
         return self.run(blob_reads.fetch_update(self.session, round_number, member), timeout)
+
+    @check_arguments
+    def open_update(
+        self,
+        round_number: RoundNumber,
+        member: str | None = None,
+        *,
+        timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
+    ) -> results.OpenedUpdate:
+        """Unmask this member's update. An auditor names the `member` of an approved investigation."""
+        from fedvault.client.opened_updates import fetch_opened_update
+
+        if member is None and self.home.identity.kind != "member":
+            raise InvalidInputError(f"{self.home.name!r} has no updates of its own; name the member")
+        check_text("member", member := self.home.name if member is None else member, MAX_NAME_BYTES)
+        return self.run(fetch_opened_update(self.session, round_number, member), timeout)
 
     @check_arguments
     def get_round(

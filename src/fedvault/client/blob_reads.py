@@ -259,7 +259,8 @@ async def fetch_update(
     statement, name = located.proof.record.signed.statement, session.home.name
     # A former reader still has the key, but every holder would refuse it until the timeout.
     is_other_member = name != member and name in session.ledger.head.config.members_by_name
-    if is_other_member and (await session.ledger.read_barrier()).config.update_readers != "members":
+    is_restricted = is_other_member and not statement.masking
+    if is_restricted and (await session.ledger.read_barrier()).config.update_readers != "members":
         raise RefusedError(f"{name!r} may not read updates other than its own")
     if session.genesis.allows_erasure:
         await _check_not_erased(session.ledger, statement, located.proof.ledger_index)
@@ -267,5 +268,13 @@ async def fetch_update(
     fingerprint, ledger_index = statement.fingerprint.hex(), located.proof.ledger_index
     spec, size = session.definition.spec, statement.blob.header.size
     return results.Update(
-        round_number, member, fingerprint, ledger_index, payload, spec, statement.task, size
+        round_number,
+        member,
+        fingerprint,
+        ledger_index,
+        payload,
+        spec,
+        statement.task,
+        size,
+        statement.masking,
     )

@@ -120,23 +120,25 @@ def check_rounded_parent(spec: AdapterSpec, payload: memoryview, parent: Mapping
             raise InvalidInputError(f"the adapter equals its parent in {dtype}, {_UNTRAINED_ADVICE}")
 
 
+async def read_parent_payload(session: Session, round_state: RoundState, update: NewUpdate) -> memoryview:
+    """Return the verified parent of the round: the caller's copy if it has one."""
+    assert round_state.parent is not None
+    if (payload := update.origin.parent_payload) and update.origin.names_parent_of(round_state):
+        return payload
+    return (await read_model(session, round_state.parent.round_number)).payload
+
+
 async def check_trained(session: Session, head: Head, update: NewUpdate) -> None:
-    """Raise InvalidInputError if `update` has the values of the open round's parent.
-
-    A caller that has the parent's values has called `check_rounded_parent`.
-    """
-    from fedvault.adapters.payload import PayloadLayout
-
+    """Raise InvalidInputError if `update` has the values of the open round's parent."""
     parent, spec = head.state.round.parent, session.definition.spec
     assert parent is not None
     if parent.fingerprint in convert_fingerprints(session.genesis, spec, update, "float32"):
         raise InvalidInputError(
             f"the adapter equals its parent, model {parent.round_number}, {_UNTRAINED_ADVICE}"
         )
-    needs_parent = update.origin.lacks_parent_values or not update.origin.parents
-    if needs_parent and list_16_bit_dtypes(spec, update.payload):
-        model = await read_model(session, parent.round_number)
-        check_rounded_parent(spec, update.payload, PayloadLayout(spec, "float32").get_tensors(model.payload))
+    if list_16_bit_dtypes(spec, update.payload):
+        payload = await read_parent_payload(session, head.state.round, update)
+        check_rounded_parent(spec, update.payload, session.model_layout.get_tensors(payload))
 
 
 async def check_named_parents(session: Session, head: Head, update: NewUpdate) -> None:

@@ -11,6 +11,7 @@ import msgspec
 from fedvault.errors import DurabilityError, InvalidInputError, UnavailableError
 from fedvault.formats import audits, statements
 from fedvault.formats.blobs import PayloadShape
+from fedvault.formats.masking import Masking
 from fedvault.formats.plans import Plan
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.formats.spec import AdapterSpec
@@ -45,6 +46,15 @@ def _check_unchanged(payload: memoryview, fingerprint: str, size: int | PayloadS
             f"the tensors were changed in place, and no longer have the certified fingerprint {fingerprint}; "
             "save before changing them, or change copies"
         )
+
+
+def _save_private_file(path: str | os.PathLike[str], payload: memoryview) -> None:
+    try:
+        write_file(Path(path), payload, mode=0o600, is_private=True)
+    except OSError as error:
+        raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
+    except DurabilityError as error:
+        raise UnavailableError(str(error)) from error
 
 
 class _Result:
@@ -270,7 +280,8 @@ class Exclusion:
 class Manifest(_Result):
     """The list of a model's inputs and exclusions.
 
-    `fingerprint` is None if the round had too few usable inputs for a model.
+    `fingerprint` is None if the round had too few usable inputs for a model. In a masked round, `norms` has
+    the norm that each input and each `over_bound` update has declared, by member.
     """
 
     round_number: int
@@ -279,6 +290,8 @@ class Manifest(_Result):
     rule: str
     inputs: list[ManifestInput]
     excluded: list[Exclusion]
+    privacy: str = "plaintext"
+    norms: dict[str, float] | None = None
 
     @classmethod
     def from_certified(cls, manifest: statements.Manifest) -> "Manifest":
@@ -292,6 +305,8 @@ class Manifest(_Result):
                 for item in manifest.inputs
             ],
             [Exclusion(item.member, item.reason) for item in manifest.excluded],
+            manifest.privacy,
+            dict(manifest.norms.norms) if manifest.norms else None,
         )
 
 
@@ -431,7 +446,10 @@ class Model:
 
 @dataclass(frozen=True, eq=False)
 class Update:
-    """A verified update. `payload` is the canonical safetensors file that has its fingerprint."""
+    """A verified update. `payload` is the canonical safetensors file that has its fingerprint.
+
+    With `masking`, the sender's public claims, the payload has masked words instead of tensors.
+    """
 
     round_number: int
     member: str
@@ -441,12 +459,18 @@ class Update:
     spec: AdapterSpec = field(repr=False)
     task: str = DEFAULT_TASK
     blob_size: int | PayloadShape | None = field(default=None, repr=False)
+    masking: Masking | None = field(default=None, repr=False)
 
     @cached_property
     def tensors(self) -> "dict[str, Array]":
-        """Raises InvalidInputError if the sender certified a payload that does not match the spec."""
+        """Raises InvalidInputError if the payload is masked, or does not match the spec."""
         from fedvault.adapters.payload import PayloadLayout
 
+        if self.masking:
+            raise InvalidInputError(
+                f"update {self.fingerprint} is masked, so it has no tensors; its sender can unmask it with "
+                "open_update"
+            )
         layout = PayloadLayout(self.spec)
         if not layout.matches(self.payload):
             raise InvalidInputError(
@@ -458,14 +482,36 @@ class Update:
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the payload, a safetensors file that only its owner can read."""
         _check_unchanged(self.payload, self.fingerprint, self.blob_size)
-        try:
-            write_file(Path(path), self.payload, mode=0o600, is_private=True)
-        except OSError as error:
-            raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
-        except DurabilityError as error:
-            raise UnavailableError(str(error)) from error
+        _save_private_file(path, self.payload)
 
     def to_json(self) -> dict[str, Any]:
         return Certificate(
             self.round_number, self.member, self.fingerprint, self.ledger_index, self.task
         ).to_json()
+
+
+@dataclass(frozen=True, eq=False)
+class OpenedUpdate:
+    """A masked update as it enters the sum: the parent plus its clipped and rounded change, in float32.
+
+    `fingerprint` is that of the masked payload. `norm` is what the sender has declared before `clip_factor`.
+    """
+
+    round_number: int
+    member: str
+    fingerprint: str
+    ledger_index: int
+    norm: float
+    clip_factor: float
+    payload: memoryview = field(repr=False)
+    tensors: "dict[str, Array]" = field(repr=False)
+    task: str = DEFAULT_TASK
+
+    @check_arguments
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Write the payload, a safetensors file that only its owner can read."""
+        _save_private_file(path, self.payload)
+
+    def to_json(self) -> dict[str, Any]:
+        fields = self.round_number, self.member, self.fingerprint, self.ledger_index, self.task
+        return {**Certificate(*fields).to_json(), "norm": self.norm, "clip_factor": self.clip_factor}

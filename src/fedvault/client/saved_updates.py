@@ -2,7 +2,6 @@
 
 import asyncio
 from contextlib import suppress
-from functools import cached_property
 
 from fedvault.client.results import Certificate
 from fedvault.client.session import Session
@@ -32,16 +31,14 @@ class _ShardResender:
     def __init__(
         self, session: Session, update: NewUpdate, statement: Statement, encoded: EncodedUpdate | None
     ) -> None:
-        self._session, self._update, self._statement, self._known = session, update, statement, encoded
-
-    @cached_property
-    def _encoded(self) -> EncodedUpdate | None:
-        if self._known and self._known.statement.blob == self._statement.blob:
-            return self._known
-        return encode_again(self._session, self._update, self._statement)
+        self._session, self._update, self._statement = session, update, statement
+        self._encoded = encoded if encoded and encoded.statement.blob == statement.blob else None
+        self._lock = asyncio.Lock()
 
     async def send_shard(self, node: StorageNode, index: int) -> None:
         session = self._session
+        async with self._lock:
+            self._encoded = self._encoded or await encode_again(session, self._update, self._statement)
         if self._encoded is None:
             raise UnavailableError("no decryption key of the home gives the certified shards")
         key = load_submit_key(session, session.ledger.head)
@@ -62,7 +59,7 @@ async def _fetch_holders(
             "lacks the certificate that earlier validators committed; submit it again"
         )
     check_stored(entry)
-    for fingerprint in update.fingerprints:
+    for fingerprint in {statement.fingerprint, *update.fingerprints}:
         use = await ledger.run_query(FingerprintQuery(member, fingerprint), FingerprintEntry | None, head)
         if use and use.is_revoked:
             raise RefusedError(

@@ -7,6 +7,8 @@ from functools import partial
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client.blob_reads import derive_own_content_keys
 from fedvault.client.disclosure import check_other_tasks, find_latest_parent_use
+from fedvault.client.ledger_reads import get_round_state
+from fedvault.client.masked_updates import PinnedRound, RoundPayload, build_round_payload, fetch_pinned_round
 from fedvault.client.session import Session
 from fedvault.client.signing_keys import load_decryption_secret, load_submit_key
 from fedvault.client.updates import NewUpdate
@@ -16,9 +18,14 @@ from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.blocks import RecordProof
 from fedvault.formats.config import StorageNode
 from fedvault.formats.encoding import encode
-from fedvault.formats.round_ids import RoundId
-from fedvault.formats.round_records import UpdateRecord
-from fedvault.formats.statements import SignedStatement, Statement, sign_statement
+from fedvault.formats.round_records import MaskedUpdateRecord, UpdateRecord
+from fedvault.formats.statements import (
+    MaskedProtection,
+    MemberSignature,
+    SignedStatement,
+    Statement,
+    sign_statement,
+)
 from fedvault.ledger.heads import Head
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.certification import certify_blob, check_authorization
@@ -33,17 +40,21 @@ from fedvault.shards.keys import derive_content_key, wrap_content_key
 
 @dataclass(frozen=True, slots=True)
 class EncodedUpdate:
-    """An update's statement, its hash table and its shards, and the caller's `reference` and `payload`."""
+    """An update's statement, its hash table and its shards, and the caller's `reference` and `payload`.
+
+    Only inspectors may get `seeds`.
+    """
 
     statement: Statement
     table: bytes
     shards: list[memoryview]
     reference: str
     payload: memoryview
+    seeds: bytes
 
 
 def _encode_shards(
-    session: Session, update: NewUpdate, header: BlobHeader, content_key: bytes
+    session: Session, payload: RoundPayload, header: BlobHeader, content_key: bytes
 ) -> tuple[Blob, bytes, list[memoryview]]:
     """Return the blob, its hash table and its shards."""
     consortium_id, geometry = session.genesis.consortium_id, Geometry(header)
@@ -51,17 +62,24 @@ def _encode_shards(
     buffer = session.buffers.allocate(geometry.shard_count * size)
     shards = [buffer[index * size : (index + 1) * size] for index in range(geometry.shard_count)]
     cipher = BlobCipher(consortium_id, header, content_key)
-    table = encode_payload(cipher, update.payload, update.slice_hashes, shards)
+    table = encode_payload(cipher, payload.content, payload.slice_hashes, shards)
     return Blob(header, compute_shard_root(consortium_id, header, table)), table, shards
 
 
-def encode_again(session: Session, update: NewUpdate, statement: Statement) -> EncodedUpdate | None:
+async def encode_again(session: Session, update: NewUpdate, statement: Statement) -> EncodedUpdate | None:
     """Return the shards of `statement`, or None if it is of version 1 or the home lacks its secret."""
-    if statement.fingerprint == update.fingerprint:
+    ledger = session.ledger
+    head = await ledger.wait_for_head(min_round=statement.round_number) if statement.masking else None
+    payload = RoundPayload.from_update(update)
+    if head:
+        state = await get_round_state(ledger, head, statement.round_number)
+        payload = await build_round_payload(session, await fetch_pinned_round(session, head, state), update)
+    if statement.fingerprint == payload.fingerprint:
         for content_key in derive_own_content_keys(session, statement):
-            blob, table, shards = _encode_shards(session, update, statement.blob.header, content_key)
+            blob, table, shards = _encode_shards(session, payload, statement.blob.header, content_key)
             if blob == statement.blob:
-                return EncodedUpdate(statement, table, shards, update.origin.reference, update.payload)
+                reference = update.origin.reference
+                return EncodedUpdate(statement, table, shards, reference, update.payload, payload.seeds)
     return None
 
 
@@ -80,28 +98,29 @@ async def send_shard(
     )
 
 
-def encode_update(session: Session, head: Head, update: NewUpdate, round_id: RoundId) -> EncodedUpdate:
-    """Encrypt and encode `update` with the parent and the settings of the current round at `head`."""
-    consortium_id, round_config, parent = (
-        session.genesis.consortium_id,
-        head.round_config,
-        head.state.round.parent,
-    )
+async def encode_update(
+    session: Session, head: Head, update: NewUpdate, pinned: PinnedRound
+) -> EncodedUpdate:
+    """Mask, encrypt and encode `update` for the round `pinned`, with the member's secret at `head`."""
+    consortium_id, parent = session.genesis.consortium_id, pinned.state.parent
     assert parent is not None
-    header = BlobHeader(round_id, session.home.name, update.shape, round_config.storage.code)
-    group_key = round_config.get_group_key("updates")
+    payload = await build_round_payload(session, pinned, update)
+    header = BlobHeader(pinned.state.round_id, session.home.name, payload.shape, pinned.config.storage.code)
+    group_key = pinned.config.get_group_key("models" if payload.masking else "updates")
     secret = load_decryption_secret(session, head)
-    content_key = derive_content_key(secret, consortium_id, header, group_key.generation, update.fingerprint)
-    blob, table, shards = _encode_shards(session, update, header, content_key)
+    content_key = derive_content_key(secret, consortium_id, header, group_key.generation, payload.fingerprint)
+    blob, table, shards = _encode_shards(session, payload, header, content_key)
+    public_key = group_key.public_key if payload.masking else group_key.get_round_key(header.round_number)
+    wrapped_key = wrap_content_key(content_key, public_key, consortium_id, header)
     statement = Statement(
         blob,
-        update.fingerprint,
+        payload.fingerprint,
         parent.fingerprint,
         session.definition.spec_digest,
         group_key.generation,
-        wrap_content_key(content_key, group_key.get_round_key(header.round_number), consortium_id, header),
+        MaskedProtection(wrapped_key, payload.masking) if payload.masking else wrapped_key,
     )
-    return EncodedUpdate(statement, table, shards, update.origin.reference, update.payload)
+    return EncodedUpdate(statement, table, shards, update.origin.reference, update.payload, payload.seeds)
 
 
 class SignedUpdate:
@@ -113,6 +132,7 @@ class SignedUpdate:
         self._session, self.encoded, self._key = session, encoded, load_submit_key(session, head)
         self._parent, self._skips_checks = head.state.round.parent, skips_checks
         self._compared_index: int | None = None
+        self._round_config, self._approvals = head.round_config, tuple[MemberSignature, ...]()
         consortium_id, blob = session.genesis.consortium_id, encoded.statement.blob
         self.authorization = sign_statement(self._key, consortium_id, encoded.statement)
         # A bound method would form a reference cycle, which keeps the shards until a garbage collection.
@@ -139,7 +159,20 @@ class SignedUpdate:
         )
 
     def _create_record(self, receipts: tuple[Receipt, ...]) -> UpdateRecord:
-        return UpdateRecord(self.sign_request(list_holders(receipts)), receipts)
+        request = self.sign_request(list_holders(receipts))
+        if self.encoded.statement.masking:
+            return MaskedUpdateRecord(request, receipts, self._approvals)
+        return UpdateRecord(request, receipts)
+
+    async def collect_approvals(self) -> None:
+        """Return once a majority of the inspectors has approved the update, if it is masked."""
+        if self.encoded.statement.masking and not self._approvals:
+            from fedvault.remote.inspectors import collect_approvals
+
+            session = self._session
+            self._approvals = await collect_approvals(
+                session.pool, session.ledger, self._round_config, self.authorization, self.encoded.seeds
+            )
 
     async def _compare_with_other_tasks(self) -> bool:
         """Return whether another task has certified an update on the parent since the last call.
@@ -159,6 +192,7 @@ class SignedUpdate:
 
     async def certify(self) -> RecordProof:
         """Complete the upload, and commit its record. The proof may be that of an earlier, equal update."""
+        await self.collect_approvals()
         while True:
             try:
                 return await certify_blob(self._session.ledger, self.upload, self._create_record)

@@ -3,7 +3,7 @@
 from fedvault.client.session import Session
 from fedvault.errors import RefusedError
 from fedvault.formats.signatures import SigningKey
-from fedvault.home.directory import derive_public_key
+from fedvault.home.directory import Home, derive_public_key
 from fedvault.ledger.heads import Head
 
 
@@ -22,13 +22,16 @@ def load_submit_key(session: Session, head: Head) -> SigningKey:
     return key
 
 
-def load_decryption_secret(session: Session, head: Head) -> bytes:
-    """Return the secret from which the member's new content keys derive. A replaced one may be stolen."""
-    home = session.home
-    public_key = head.config.get_trainer(home.name).decryption_key
+def find_decryption_secret(home: Home, public_key: bytes, description: str) -> bytes:
     for secret in home.load_secrets("decryption"):
         if derive_public_key("decryption", secret) == public_key:
             return secret
     raise RefusedError(
-        f"{home.get_key_path('decryption')} lacks the decryption key in force, {public_key.hex()}"
+        f"{home.get_key_path('decryption')} lacks the decryption key {description}, {public_key.hex()}"
     )
+
+
+def load_decryption_secret(session: Session, head: Head) -> bytes:
+    """Return the secret from which the member's new content keys derive. A replaced one may be stolen."""
+    public_key = head.config.get_trainer(session.home.name).decryption_key
+    return find_decryption_secret(session.home, public_key, "in force")

@@ -14,6 +14,7 @@ from fedvault.client.disclosure import (
 from fedvault.client.interrupted_updates import fetch_interrupted_update
 from fedvault.client.kept_updates import UpdateKeeper
 from fedvault.client.ledger_reads import get_round_state
+from fedvault.client.masked_updates import PinnedRound
 from fedvault.client.parents import (
     check_named_parents,
     check_reserved_parent,
@@ -41,6 +42,7 @@ from fedvault.formats.blobs import list_holders
 from fedvault.formats.blocks import RecordProof
 from fedvault.formats.config import Config
 from fedvault.formats.requests import StoredUpload
+from fedvault.formats.round_records import UpdateRecord
 from fedvault.formats.state import UpdateEntry
 from fedvault.home.signing_log import (
     Reservation,
@@ -59,7 +61,7 @@ from fedvault.remote.later_epochs import fetch_epoch_proofs
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.node_probes import MAX_PROBE_INTERVAL_SECONDS, find_returning_nodes
 from fedvault.remote.stored_shards import is_blob_lost
-from fedvault.runtime.tasks import set_stage, start_tasks, wait_at_most
+from fedvault.runtime.tasks import run_without_stage, set_stage, start_tasks, wait_at_most
 from fedvault.shards.errors import InvalidBlobError
 
 UPLOAD_RETRY_SECONDS = 0.5
@@ -158,6 +160,12 @@ class Submission:
             self.head = await self.ledger.read_barrier()
             if number <= self.head.state.round.number:
                 entry = (await get_round_state(self.ledger, self.head, number)).find_update(member)
+            if entry and entry.fingerprint not in self.state.fingerprints:
+                # The entry of a masked update has the fingerprint of its masked payload.
+                record = (await self.ledger.get_record(entry.ledger_index)).record
+                assert isinstance(record, UpdateRecord)
+                if record.signed.statement.adapter_fingerprint == self.update.fingerprint:
+                    self.state = replace(self.state, fingerprints=(entry.fingerprint,))
         except RefusedError as error:
             if not self._is_record_sent:
                 raise
@@ -229,7 +237,8 @@ class Submission:
         await check_near_copies(session, head, update.payload)
         log = TrainingLog(session.home, self.ledger.task)
         self._is_repeated_upload = log.record_upload(self.state.round_number)
-        return SignedUpdate(session, head, encode_update(session, head, update, self.round_id))
+        encoded = await encode_update(session, head, update, PinnedRound.from_head(head))
+        return SignedUpdate(session, head, encoded)
 
     async def reserve_round(self, signed: SignedUpdate, *, is_dry_run: bool) -> None:
         """Reserve the round in the home, and then at the validators. Raise RefusedError for a conflict."""
@@ -292,7 +301,8 @@ class Submission:
 
     async def _store_update(self, signed: SignedUpdate) -> None:
         """Reserve the round only after the upload, so that an outage binds the member to nothing."""
-        async with start_tasks(self.reserve_round(signed, is_dry_run=True)) as (dry_run,):
+        checks = self.reserve_round(signed, is_dry_run=True), run_without_stage(signed.collect_approvals())
+        async with start_tasks(*checks) as (dry_run, inspection):
             if self._is_repeated_upload:
                 # Uploads that cannot be certified would use up the member's quota on the nodes.
                 set_stage(RESERVATION_STAGE, "no_quorum")
@@ -306,6 +316,9 @@ class Submission:
             await signed.upload.complete(self.ledger.head.config)
             set_stage(RESERVATION_STAGE, "no_quorum")
             await dry_run
+            if not inspection.done():
+                set_stage("waiting for a majority of the inspectors to approve the update", "unavailable")
+            await inspection
         if self._is_repeated_update:
             # The earlier certificate may have been revoked during the upload.
             await check_earlier_use(self.session, self.head, self.update)

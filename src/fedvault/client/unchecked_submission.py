@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from fedvault.client.disclosure import check_version_1_use
 from fedvault.client.ledger_reads import get_round_state
+from fedvault.client.masked_updates import PinnedRound, fetch_pinned_round
 from fedvault.client.results import Certificate
 from fedvault.client.session import Session
 from fedvault.client.signed_updates import SignedUpdate, encode_update
@@ -28,26 +29,27 @@ class _UncheckedSubmission(Submission):
     async def submit_kept_update(self) -> bool:
         return False
 
-    async def sign_update(self) -> SignedUpdate:
+    async def sign_update(self, pinned: PinnedRound | None = None) -> SignedUpdate:
         await check_version_1_use(self.session, self.head, self.update)
         # The record keeps a later checked submission from conflicting with this one.
         reserve_round(self.session.home, self.round_id, self.update.fingerprint)
-        encoded = encode_update(self.session, self.head, self.update, self.round_id)
+        pinned = pinned or PinnedRound.from_head(self.head)
+        encoded = await encode_update(self.session, self.head, self.update, pinned)
         return SignedUpdate(self.session, self.head, encoded, skips_checks=True)
 
     async def reserve_round(self, signed: SignedUpdate, *, is_dry_run: bool) -> None:
         return None
 
 
-async def _send_conflicting_update(submission: Submission, entry: UpdateEntry) -> None:
+async def _send_conflicting_update(submission: _UncheckedSubmission, entry: UpdateEntry) -> None:
     """Send the update although the member's `entry` is certified, and commit both requests as evidence."""
     ledger, head = submission.ledger, submission.head
     if (signed := submission.signed) is None:
         # A finished task's head has no public key to encrypt with, but the round's own config does.
         round_state = await get_round_state(ledger, head, submission.state.round_number)
-        round_config = (await ledger.get_config(round_state.config_digest)).for_task(ledger.task)
-        submission.head = replace(head, round_configs={**head.round_configs, ledger.task: round_config})
-        signed = await submission.sign_update()
+        pinned = await fetch_pinned_round(submission.session, head, round_state)
+        submission.head = replace(head, round_configs={**head.round_configs, ledger.task: pinned.config})
+        signed = await submission.sign_update(pinned)
         # No node takes shards for a closed round, but evidence needs only the signed statement.
         if head.state.round.round_id == submission.round_id:
             with suppress(FedvaultError):
@@ -87,6 +89,6 @@ async def submit_unchecked_update(session: Session, update: NewUpdate) -> Certif
     try:
         return await submission.run()
     except RefusedError:
-        if (entry := submission.state.entry) and entry.fingerprint not in update.fingerprints:
+        if (entry := submission.state.entry) and entry.fingerprint not in submission.state.fingerprints:
             await _send_conflicting_update(submission, entry)
         raise

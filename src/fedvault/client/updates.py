@@ -26,8 +26,8 @@ class Origin:
     """What a caller states about an update: its `round_number`, or else the fingerprints of its parent.
 
     `parent_task` is the task that the parent names. `reference` is signed with the update. No round after
-    `max_round` takes the update, even if it has the same parent. With `lacks_parent_values`, the caller
-    has changed its copy of the parent in place.
+    `max_round` takes the update, even if it has the same parent. `parent_payload` is the caller's copy of the
+    parent, if that still has the first fingerprint of `parents`.
     """
 
     round_number: int | None
@@ -35,7 +35,7 @@ class Origin:
     parent_task: str | None
     reference: str
     max_round: int | None
-    lacks_parent_values: bool = False
+    parent_payload: memoryview | None = None
 
     def names_parent_of(self, round_state: RoundState) -> bool:
         return round_state.parent is not None and round_state.parent.fingerprint in self.parents

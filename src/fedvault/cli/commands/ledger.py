@@ -52,7 +52,8 @@ def _format_round(value: "Round", progress: "RoundProgress") -> Iterator[str]:
             else "Deadline: passed; it starts again once the round has its required updates"
         )
     if value.model:
-        yield f"Model: {value.model.fingerprint} ({value.model.rule} of {len(value.model.inputs)} inputs)"
+        inputs_text = f"{len(value.model.inputs)}{' masked' * (value.model.privacy == 'masked')} inputs"
+        yield f"Model: {value.model.fingerprint} ({value.model.rule} of {inputs_text})"
     elif value.state == "ended":
         yield "Model: none"
     if value.rolled_back_index is not None:
@@ -62,6 +63,7 @@ def _format_round(value: "Round", progress: "RoundProgress") -> Iterator[str]:
         yield f"Audit by {audit.auditor} at ledger index {audit.ledger_index}: {audit.result}{detail}"
     inputs = {item.member: item for item in value.model.inputs} if value.model else {}
     exclusions = {item.member: item.reason for item in value.excluded}
+    norms = (value.model and value.model.norms) or {}
     rows = []
     for entry in value.updates:
         outcomes = []
@@ -69,6 +71,8 @@ def _format_round(value: "Round", progress: "RoundProgress") -> Iterator[str]:
             outcomes.append(f"input with weight {item.weight}")
             if item.clip_factor < 1:
                 outcomes.append(f"clipped by {item.clip_factor:.3g}")
+        if entry.member in norms:
+            outcomes.append(f"norm {norms[entry.member]:.3g}")
         if entry.member in exclusions:
             outcomes.append(f"excluded: {exclusions[entry.member]}")
         if entry.revoked_index is not None:

@@ -1,4 +1,4 @@
-"""`fedvault submit`, `revoke`, `update get` and `fingerprint`."""
+"""`fedvault submit`, `revoke`, `update get`, `update open` and `fingerprint`."""
 
 import importlib
 import threading
@@ -118,11 +118,35 @@ def update() -> None:
 @click.option("--output", type=OUTPUT_FILE, required=True, help="The safetensors file to write.")
 @round_options(TRANSFER_TIMEOUT_SECONDS)
 def get_update(round_number: int, member: str, output: Path, home: Path, timeout: float) -> None:
-    """Write an update's verified payload."""
+    """Write an update's verified payload. In a masked round, that is the masked payload."""
     with open_client(home) as client:
         result = client.get_update(round_number, member, timeout=timeout)
         result.save(output)
-    print_result(result.to_json(), f"Wrote update {result.fingerprint} to {output}")
+    kind = "the masked update" if result.masking else "update"
+    print_result(result.to_json(), f"Wrote {kind} {result.fingerprint} to {output}")
+
+
+@update.command(
+    "open",
+    epilog=format_examples(
+        "update open --round 7 --output own.safetensors --home ~/north",
+        "update open --round 7 --member north --output north.safetensors --home ~/audit",
+    ),
+)
+@click.option("--round", "round_number", type=ROUND_NUMBER, required=True, help="The round of the update.")
+@click.option("--member", help="For an auditor: the sender that an approved investigation names.")
+@click.option("--output", type=OUTPUT_FILE, required=True, help="The safetensors file to write.")
+@round_options(TRANSFER_TIMEOUT_SECONDS)
+def open_update(round_number: int, member: str | None, output: Path, home: Path, timeout: float) -> None:
+    """Unmask your own update, clipped as it enters the sum."""
+    with open_client(home) as client:
+        result = client.open_update(round_number, member, timeout=timeout)
+        result.save(output)
+    print_result(
+        result.to_json(),
+        f"Wrote the unmasked update of {result.member} in round {round_number} to {output}; "
+        f"its clip factor is {result.clip_factor:.3g}",
+    )
 
 
 @click.command(epilog=format_examples("fingerprint north.safetensors", "fingerprint ./global"))

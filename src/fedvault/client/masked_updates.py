@@ -1,0 +1,108 @@
+"""The payload that a round certifies for an update: the update itself, or its masked words."""
+
+import asyncio
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from fedvault.client.parents import read_parent_payload
+from fedvault.client.session import Session
+from fedvault.client.signing_keys import find_decryption_secret
+from fedvault.client.updates import NewUpdate
+from fedvault.errors import InvalidInputError
+from fedvault.formats.blobs import PayloadShape
+from fedvault.formats.config import Config
+from fedvault.formats.masking import MaskedRound, Masking
+from fedvault.formats.requests import MaskedRoundQuery
+from fedvault.formats.state import RoundState
+from fedvault.ledger.heads import Head
+from fedvault.runtime.host_resources import count_usable_cores
+from fedvault.runtime.loop import FallbackExecutor
+from fedvault.runtime.tasks import set_stage
+
+if TYPE_CHECKING:
+    from fedvault.masking.rounds import MaskParameters
+
+# With more threads, the kernels mostly wait for memory and for the interpreter lock.
+MAX_THREAD_COUNT = 8
+
+
+@dataclass(frozen=True, slots=True)
+class RoundPayload:
+    """The bytes to certify, with their hashes. Only inspectors may get `seeds`."""
+
+    content: memoryview
+    shape: PayloadShape
+    slice_hashes: list[bytes]
+    fingerprint: bytes
+    masking: Masking | None = None
+    seeds: bytes = b""
+
+    @classmethod
+    def from_update(cls, update: NewUpdate) -> "RoundPayload":
+        return cls(update.payload, update.shape, update.slice_hashes, update.fingerprint)
+
+
+@dataclass(frozen=True, slots=True)
+class PinnedRound:
+    """A round with what it pinned when it opened. `masked_round` is None in a plaintext round."""
+
+    state: RoundState
+    config: Config
+    masked_round: MaskedRound | None
+
+    @classmethod
+    def from_head(cls, head: Head) -> "PinnedRound":
+        return cls(head.state.round, head.round_config, head.state.masked_round)
+
+    def get_mask_parameters(self, session: Session) -> "MaskParameters":
+        from fedvault.masking.rounds import MaskParameters
+
+        assert self.masked_round is not None
+        return MaskParameters.from_round(session.genesis, self.config, self.masked_round)
+
+
+async def fetch_pinned_round(session: Session, head: Head, state: RoundState) -> PinnedRound:
+    """`state` is a round that has opened at `head`."""
+    ledger, masked_round = session.ledger, None
+    config = (await ledger.get_config(state.config_digest)).for_task(ledger.task)
+    if config.is_masked:
+        masked_round = await ledger.run_query(MaskedRoundQuery(state.round_id), MaskedRound | None, head)
+    return PinnedRound(state, config, masked_round)
+
+
+def _mask_update(
+    session: Session, pinned: PinnedRound, update: NewUpdate, parent: memoryview
+) -> RoundPayload:
+    from fedvault.adapters.payload import PayloadLayout
+    from fedvault.masking.scales import SliceLayout
+    from fedvault.masking.sender import mask_update
+
+    definition, member = session.definition, session.home.name
+    parameters, layout = pinned.get_mask_parameters(session), PayloadLayout(definition.spec)
+    if not layout.matches(update.payload):
+        raise InvalidInputError("the update does not match the adapter spec, so it cannot be masked")
+    secret = find_decryption_secret(session.home, parameters.public_keys[member], "that the round pins")
+    output = session.buffers.allocate(definition.masked_shape.length)
+    with FallbackExecutor(min(count_usable_cores(), MAX_THREAD_COUNT)) as executor:
+        masked = mask_update(
+            parameters,
+            SliceLayout(definition.spec),
+            member,
+            secret,
+            layout.get_elements(update.payload),
+            session.model_layout.get_elements(parent),
+            update.fingerprint,
+            output,
+            executor.map,
+        )
+    shape = definition.masked_shape
+    return RoundPayload(output, shape, masked.slice_hashes, masked.fingerprint, masked.masking, masked.seeds)
+
+
+async def build_round_payload(session: Session, pinned: PinnedRound, update: NewUpdate) -> RoundPayload:
+    """Equal arguments give equal bytes, also in another process, so a retry is never a conflict."""
+    if pinned.masked_round is None:
+        return RoundPayload.from_update(update)
+    parent = await read_parent_payload(session, pinned.state, update)
+    set_stage("masking the update")
+    return await asyncio.to_thread(_mask_update, session, pinned, update, parent)

@@ -1,0 +1,61 @@
+"""Unmasks a certified update, for its sender or for the auditor of an approved investigation."""
+
+import asyncio
+from functools import partial
+
+from fedvault.client import results
+from fedvault.client.blob_reads import fetch_update, read_model
+from fedvault.client.ledger_reads import get_round_state
+from fedvault.client.masked_updates import fetch_pinned_round
+from fedvault.client.session import Session
+from fedvault.client.signing_keys import find_decryption_secret
+from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats.round_records import UpdateRecord
+from fedvault.masking.scales import SliceLayout
+from fedvault.masking.seeds import check_seeds, derive_seeds
+from fedvault.masking.sender import open_update
+from fedvault.remote.blob_lookup import find_certified
+from fedvault.remote.inspectors import fetch_investigated_seeds
+from fedvault.runtime.tasks import set_stage, start_tasks
+
+
+async def fetch_opened_update(session: Session, round_number: int, member: str) -> results.OpenedUpdate:
+    ledger, home = session.ledger, session.home
+    if member != home.name and home.identity.kind != "auditor":
+        raise RefusedError(f"{home.name!r} is no auditor, and may open only its own updates")
+    record = (await find_certified(ledger, round_number, member)).proof.record
+    assert isinstance(record, UpdateRecord)
+    statement = record.signed.statement
+    if (masking := statement.masking) is None:
+        raise InvalidInputError(
+            f"the update of {member!r} in round {statement.round_id} is not masked; read it with `update get`"
+        )
+    head = await ledger.wait_for_head(min_round=round_number)
+    pinned = await fetch_pinned_round(session, head, await get_round_state(ledger, head, round_number))
+    parameters, parent = pinned.get_mask_parameters(session), pinned.state.parent
+    assert parent is not None
+    if member == home.name:
+        secret = find_decryption_secret(home, parameters.public_keys[member], "that the round pins")
+        check_seeds(member, masking, seeds := derive_seeds(parameters, member, secret, masking.salt))
+    else:
+        set_stage("waiting for an inspector to send the update's seeds", "unavailable")
+        seeds = await fetch_investigated_seeds(session.pool, ledger, pinned.config, statement)
+    async with start_tasks(read_model(session, parent.round_number)) as (parent_read,):
+        update = await fetch_update(session, round_number, member)
+        parent_elements = session.model_layout.get_elements((await parent_read).payload)
+    set_stage("unmasking the update")
+    layout, spec = session.model_layout, session.definition.spec
+    payload = layout.create_buffer()
+    unmask = partial(open_update, parameters, SliceLayout(spec), member, seeds, update.payload)
+    await asyncio.to_thread(unmask, parent_elements, layout.get_elements(payload))
+    return results.OpenedUpdate(
+        round_number,
+        member,
+        update.fingerprint,
+        update.ledger_index,
+        masking.norm,
+        masking.clip_factor,
+        payload,
+        layout.get_tensors(payload),
+        update.task,
+    )
