@@ -3,7 +3,6 @@
 import asyncio
 import atexit
 import os
-import sys
 import threading
 import time
 from collections.abc import Callable, Coroutine, Mapping
@@ -266,7 +265,6 @@ class Client:
         `skip_checks` signs and sends what the client would refuse; a second update then becomes evidence.
         `reference`, such as the id of a data set, is signed with the update. Every organization can read it.
         """
-        from fedvault.adapters.payload import PayloadLayout
         from fedvault.adapters.reader import build_payload
 
         if (round_number is None) == (parent is None):
@@ -284,10 +282,6 @@ class Client:
         try:
             parents, parent_payload = self._read_parent(parent)
             payload = build_payload(adapter, spec, skip_checks=skip_checks, output=buffer)
-            if isinstance(adapter, Mapping) and "peft" in sys.modules and not skip_checks:
-                from fedvault.adapters.source_models import check_source_model
-
-                check_source_model(PayloadLayout(spec).get_tensors(payload), spec)
         except InvalidInputError as error:
             raise InvalidInputError(f"{error}{tasks.describe_task_selection(session.ledger.head)}") from error
         parent_task = task_selection.find_parent_task(parent)
