@@ -54,7 +54,7 @@ DEPENDENT_LABELS = {
     "aggregator.ConfirmGroupKey": ("record.KeyGenerationRecord",),
     "aggregator.GetModelTable": (
         *("storage.PullModelShard", "aggregator.RoundReport"),
-        *("aggregator.ReadModelSlice", "aggregator.ReadModelShard"),
+        *("aggregator.ReadModelSlice", "aggregator.ReadModelDelta", "aggregator.ReadModelShard"),
     ),
 }
 

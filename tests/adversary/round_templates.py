@@ -128,6 +128,10 @@ class RoundTemplates:
         slice_index = self._generator.randrange(self._view.genesis.model_shape.slice_count)
         return model_requests.ReadModelSlice(self._select_model_round(), slice_index)
 
+    def create_delta_read(self) -> model_requests.ReadModelDelta:
+        read = self.create_slice_read()
+        return model_requests.ReadModelDelta(read.round_id, read.slice_index, is_probe=True)
+
     def create_shard_read(self) -> model_requests.ReadModelShard:
         slices, shard_index = self._choice(self._list_partitions()).slices, self._select_shard_index()
         return model_requests.ReadModelShard(

@@ -14,6 +14,7 @@ from fedvault.formats.model_requests import (
     ExpectModel,
     GetModelTable,
     PullModelShard,
+    ReadModelDelta,
     ReadModelShard,
     ReadModelSlice,
     StoreInitialModel,
@@ -45,6 +46,8 @@ CONNECTION_KEY_NAMES = ("client", "admin", "submit", "validator", "aggregator", 
 
 def _allocate_reply_body(message, model_geometry):
     """Return a buffer of the length that the reply to `message` has, if it has a body."""
+    if isinstance(message, ReadModelDelta):
+        return None
     if reads := find_values(message, requests.ReadShard):
         byte_count = reads[0].stripe_count * Geometry(reads[0].blob.header).chunk_bytes
     elif isinstance(message, storage.RebuildShard):

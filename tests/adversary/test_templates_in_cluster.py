@@ -27,7 +27,7 @@ NAME, LOST_NODE = "member-00", "member-01-storage-0"
 DECIDED_ROUND_LABELS = (
     *("aggregator.GetModelTable", "aggregator.ReadModelSlice", "aggregator.ReadModelShard"),
     *("aggregator.ReadRetainedStripe", "storage.PullModelShard", "validator.ReportAbsence"),
-    *("validator.ReportOverdue", "aggregator.RoundReport"),
+    *("validator.ReportOverdue", "aggregator.RoundReport", "aggregator.ReadModelDelta"),
 )
 
 

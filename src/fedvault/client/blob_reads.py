@@ -8,10 +8,10 @@ from typing import NamedTuple
 
 from fedvault.audit.record_descriptions import quote_text
 from fedvault.client import results
+from fedvault.client.early_downloads import EarlyDownload, download_certified_delta
 from fedvault.client.ledger_reads import fetch_erasures, read_recent_head
-from fedvault.client.progress import wait_with_progress
 from fedvault.client.session import Session
-from fedvault.errors import FedvaultError, IntegrityError, RefusedError, UnavailableError
+from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER, Blob
 from fedvault.formats.blocks import Header
@@ -19,19 +19,15 @@ from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.statements import Manifest, Statement, StoredModel
 from fedvault.remote.blob_lookup import check_stored, find_certified, locate_blob
 from fedvault.remote.keyring import check_auditor_approval, try_content_keys
-from fedvault.remote.ledger_client import Head, LedgerClient
-from fedvault.remote.new_models import connect_sources, download_model, fetch_model_table
+from fedvault.remote.ledger_client import LedgerClient
+from fedvault.remote.new_models import connect_sources
 from fedvault.remote.shard_reader import BlobSource, PayloadProgress, get_endpoints, list_spare_sources
-from fedvault.remote.transfers import MIN_TRANSFER_BYTES_PER_SECOND
 from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.keys import derive_content_key
-from fedvault.transfers.model_routes import ModelRoutes
 
 READ_RETRY_SECONDS = 0.5
-# Once a model is certified, its holders replace an early download that has stalled for this long.
-EARLY_STALL_SECONDS = 10.0
 
 
 class CertifiedModel(NamedTuple):
@@ -40,46 +36,6 @@ class CertifiedModel(NamedTuple):
     manifest: Manifest
     header: Header
     payload: memoryview
-
-
-class _EarlyDownload:
-    """The download of a round's model from its aggregators and relays, while the holders store it."""
-
-    def __init__(self, session: Session) -> None:
-        self._session = session
-        # The attested model, once its download has begun.
-        self.model: StoredModel | None = None
-
-    async def _wait_for_decided_head(self, round_number: int) -> Head:
-        ledger = self._session.ledger
-        is_pending = ledger.head.state.round.number <= round_number
-        async with start_tasks(*([self._session.connect_model_sources()] if is_pending else [])):
-            wait = ledger.wait_for_head(decided_round=round_number)
-            return await wait_with_progress(ledger, f"round {round_number} to end", wait)
-
-    async def _download_model(self, head: Head) -> memoryview:
-        session, genesis, state = self._session, self._session.genesis, head.state
-        set_stage(f"waiting for the aggregators to attest the model of round {state.round.number}")
-        model, table = await fetch_model_table(session.downloads, genesis, head)
-        self.model, header = model, model.blob.header
-        set_stage(f"reading {describe_blob(header)}")
-        cipher = await session.keyring.wait_for_model_cipher(session.ledger, header, model.key_generation)
-        routes = ModelRoutes(genesis, head.config, state.absent_aggregators, state.overdue_count)
-        payload = await download_model(
-            session.downloads, routes, session.home.name, cipher, table, session.buffers
-        )
-        cipher.verify_fingerprint(table.hashes, model.fingerprint)
-        set_stage(f"waiting for the ledger to certify {describe_blob(header)}")
-        return payload
-
-    async def run(self, round_number: int) -> memoryview | None:
-        """Return the bytes of `model`, or None if they have to come from the holders."""
-        with suppress(FedvaultError):
-            if (head := await self._wait_for_decided_head(round_number)).state.round.number == round_number:
-                # The round's revocations would otherwise cost two round trips after the certificate.
-                async with start_tasks(self._session.ancestries.refresh(head)):
-                    return await self._download_model(head)
-        return None
 
 
 def _check_participant(session: Session, owner: str) -> None:
@@ -149,28 +105,12 @@ async def _wait_for_height(ledger: LedgerClient, height: int) -> None:
         await ledger.wait_for_head(height)
 
 
-async def _wait_for_early_download(
-    session: Session, download: "asyncio.Task[memoryview | None]"
-) -> memoryview | None:
-    """Return the result of `download`, or cancel it and return None once it stalls."""
-    while True:
-        min_bytes = session.pool.count_received_bytes() + MIN_TRANSFER_BYTES_PER_SECOND * EARLY_STALL_SECONDS
-        await asyncio.wait([download], timeout=EARLY_STALL_SECONDS)
-        if download.done():
-            return download.result()
-        if session.pool.count_received_bytes() < min_bytes:
-            download.cancel()
-            return None
-
-
-async def _download_model(
-    session: Session,
-    located: requests.LocatedRecord,
-    download: "asyncio.Task[memoryview | None] | None" = None,
+async def _read_certified_model(
+    session: Session, located: requests.LocatedRecord, early: EarlyDownload | None, uses_cache: bool
 ) -> CertifiedModel:
     """Return the record's model. The session's head is then as new as the record's proof."""
     assert isinstance(located.proof.record, ModelRecord)
-    manifest = located.proof.record.attested.manifest
+    manifest, ledger = located.proof.record.attested.manifest, session.ledger
     round_number = manifest.round_number
     if (model := manifest.model) is None:
         raise RefusedError(
@@ -178,32 +118,39 @@ async def _download_model(
             "not_found",
         )
     height = located.proof.anchor.commit.header.height
-    async with start_tasks(_wait_for_height(session.ledger, height)) as (head_read,):
+    async with start_tasks(_wait_for_height(ledger, height)) as (head_read,):
         set_stage(f"reading {describe_blob(model.blob.header)}")
-        payload = await _wait_for_early_download(session, download) if download else None
+        payload = cached = await session.model_cache.load_model(model.fingerprint) if uses_cache else None
+        if payload is None and early and early.has_started:
+            payload = await early.finish(model)
+        elif payload is None:
+            payload = await download_certified_delta(session, manifest, head_read)
         if payload is None:
             payload = await read_model_payload(session, model, located.holders)
         await head_read
     if not session.model_layout.matches(payload):
         raise IntegrityError(f"the certified model of round {round_number} does not match the adapter spec")
+    if cached is None:
+        session.model_cache.save_model(ledger.head, model, payload)
     return CertifiedModel(manifest, located.proof.header, payload)
 
 
-async def read_model(session: Session, round_number: int) -> CertifiedModel:
-    """Return the model of an ended round."""
-    return await _download_model(session, await find_certified(session.ledger, round_number, MODEL_MEMBER))
+async def read_model(session: Session, round_number: int, *, uses_cache: bool = True) -> CertifiedModel:
+    """Return the model of an ended round, in a buffer of the caller's own.
+
+    Without `uses_cache`, the servers must send it even if the home has it.
+    """
+    located = await find_certified(session.ledger, round_number, MODEL_MEMBER)
+    return await _read_certified_model(session, located, None, uses_cache)
 
 
 async def read_new_model(session: Session, round_number: int) -> CertifiedModel:
     """Return the round's model as soon as it is certified."""
-    early = _EarlyDownload(session)
-    async with start_tasks(early.run(round_number)) as (download,):
+    async with EarlyDownload(session, round_number).start_at_decision() as early:
         located = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait=True)
-        assert isinstance(located.proof.record, ModelRecord)
-        is_certified_model = early.model == located.proof.record.attested.manifest.model
-        if not is_certified_model:
-            download.cancel()
-        return await _download_model(session, located, download if is_certified_model else None)
+        if not early.has_started:
+            await early.cancel()
+        return await _read_certified_model(session, located, early, uses_cache=False)
 
 
 def derive_own_content_keys(session: Session, statement: Statement) -> list[bytes]:

@@ -47,10 +47,11 @@ async def _read_with_barrier(
 async def _read_ended_model(session: Session, round_number: int) -> CertifiedModel:
     # The cached head may have outdated addresses of the holders.
     await session.ledger.wait_for_head(session.ledger.head.header.height)
-    return await read_model(session, round_number)
+    return await read_model(session, round_number, uses_cache=False)
 
 
 async def fetch_model(session: Session, round_number: int) -> results.Model:
+    """A read by round number also shows that the servers have the model, so it is never a cache hit."""
     return await _read_with_barrier(session, round_number, _read_ended_model)
 
 

@@ -9,6 +9,7 @@ from functools import cached_property, partial
 from typing import TYPE_CHECKING, Self
 
 from fedvault.client.ancestries import AncestryReader
+from fedvault.client.model_cache import ModelCache
 from fedvault.client.outcomes import OutcomeReader
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats.blobs import BlobHeader
@@ -114,7 +115,7 @@ class Session:
     def select_task(self, task: str) -> Self:
         """Return a session of `task` with the same connections and buffers. Close only the original."""
         session = copy(self)
-        for name in ("definition", "model_layout"):
+        for name in ("definition", "model_layout", "model_cache"):
             vars(session).pop(name, None)
         session.ledger = self.ledger.for_task(task)
         session.outcomes = OutcomeReader(session.ledger, self.home)
@@ -134,6 +135,10 @@ class Session:
         from fedvault.adapters.payload import PayloadLayout
 
         return PayloadLayout(self.definition.spec, "float32")
+
+    @cached_property
+    def model_cache(self) -> ModelCache:
+        return ModelCache(self.home, self.ledger.task, self.definition.model_shape, self.buffers)
 
     def check_client_key(self) -> None:
         """Raise RefusedError unless the home has the client key of the known head, which blobs require."""

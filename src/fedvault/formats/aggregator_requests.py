@@ -11,6 +11,7 @@ from fedvault.formats.masking import PROJECTION_BYTES
 from fedvault.formats.model_requests import (
     GetModelTable,
     ReadInitialModel,
+    ReadModelDelta,
     ReadModelShard,
     ReadModelSlice,
     StoreInitialModel,
@@ -126,6 +127,7 @@ AggregatorRequest: TypeAlias = (
     | ReadInitialModel
     | GetModelTable
     | ReadModelSlice
+    | ReadModelDelta
     | ReadModelShard
     | RoundReport
     | ReadRetainedStripe

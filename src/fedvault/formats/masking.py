@@ -6,6 +6,7 @@ from msgspec import Meta
 
 from fedvault.formats.encoding import Digest, Name, Struct
 from fedvault.formats.round_ids import RoundScoped
+from fedvault.formats.sizes import divide_rounding_up
 
 MIN_TRAINER_COUNT, MAX_TRAINER_COUNT = 3, 100
 SEED_BYTES = 32
@@ -15,6 +16,8 @@ MIN_NORM, MAX_NORM = 2.0**-64, 2.0**64
 MAX_GROWTH = 4.0
 # A correct update fails an attempt with a probability below 0.07.
 MAX_ATTEMPT = 63
+# The values of a model delta that share one step.
+DELTA_ROW_ELEMENTS = 256
 
 Norm: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_NORM)]
 ClipFactor: TypeAlias = Annotated[float, Meta(gt=0, le=1)]
@@ -24,6 +27,10 @@ Projection: TypeAlias = Annotated[bytes, Meta(min_length=PROJECTION_BYTES, max_l
 SeedList: TypeAlias = Annotated[bytes, Meta(max_length=SEED_BYTES * MAX_TRAINER_COUNT)]
 # The seeds that `masking.seeds.list_released_seeds` names, concatenated in that order.
 ReleasedSeeds: TypeAlias = Annotated[bytes, Meta(max_length=SEED_BYTES * MAX_TRAINER_COUNT**2)]
+
+
+def count_delta_bytes(element_count: int) -> int:
+    return 4 * divide_rounding_up(element_count, DELTA_ROW_ELEMENTS) + 2 * element_count
 
 
 class Masking(Struct, frozen=True):

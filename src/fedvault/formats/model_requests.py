@@ -66,6 +66,16 @@ class ReadModelSlice(RoundScoped, frozen=True, tag="read_model_slice"):
     slice_index: Unsigned
 
 
+class ReadModelDelta(ReadModelSlice, frozen=True, tag="read_model_delta"):
+    """A request for one slice of a masked round's model, as a change of the parent.
+
+    To a relay or an aggregator. Reply: None; the body has the encrypted delta. With `is_probe`, the reply
+    comes at the same time, but has no body.
+    """
+
+    is_probe: bool = False
+
+
 class PullModelShard(Struct, frozen=True, tag="pull_model_shard"):
     """A request that a storage node fetches and stores a shard of a new model.
 

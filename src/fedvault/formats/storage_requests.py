@@ -6,7 +6,7 @@ from msgspec import Meta
 
 from fedvault.formats.blobs import Blob, ReceiptClaim
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
-from fedvault.formats.model_requests import ExpectModel, PullModelShard, ReadModelSlice
+from fedvault.formats.model_requests import ExpectModel, PullModelShard, ReadModelDelta, ReadModelSlice
 from fedvault.formats.repair import LossClaim, NodeStateChange
 from fedvault.formats.requests import GetEpochProof, GetStatus, ListShards, ReadShard, StoreShard, WaitTime
 from fedvault.formats.round_ids import RoundScoped
@@ -174,6 +174,7 @@ StorageRequest: TypeAlias = (
     | ExpectModel
     | PullModelShard
     | ReadModelSlice
+    | ReadModelDelta
     | RebuildShard
     | ReadForRebuild
     | GetRebuildFailure

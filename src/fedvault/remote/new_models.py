@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Mapping, Sequence
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
@@ -13,6 +13,7 @@ from fedvault.formats.config import Endpoint
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.model_requests import GetModelTable, ModelTable, ReadModelSlice
+from fedvault.formats.round_ids import RoundId
 from fedvault.formats.statements import StoredModel
 from fedvault.ledger.authorization import check_aggregator_signatures
 from fedvault.network.pool import ConnectionPool
@@ -44,10 +45,14 @@ async def connect_sources(pool: ConnectionPool, body_bytes: Mapping[Endpoint, in
 
 
 async def fetch_model_table(
-    transfers: Transfers, genesis: Genesis, head: Head
+    transfers: Transfers, genesis: Genesis, head: Head, round_id: RoundId | None = None
 ) -> tuple[StoredModel, VerifiedTable]:
-    """Return the attested model of the decided round of `head`, and its hash table; raise FedvaultError."""
-    round_id, config, pool = head.state.round.round_id, head.config, transfers.pool
+    """Return a round's attested model and its hash table; raise FedvaultError.
+
+    The round is by default the decided one of `head`. The aggregators also keep the one before it.
+    """
+    round_id = head.state.round.round_id if round_id is None else round_id
+    config, pool = head.config, transfers.pool
     committee = plan_partitions(genesis, config, head.state.absent_aggregators, head.state.overdue_count)[
         0
     ].committee
@@ -136,17 +141,24 @@ def check_early_read(
         return None
 
 
-async def download_model(
-    transfers: Transfers,
-    routes: ModelRoutes,
-    receiver: str,
-    cipher: BlobCipher,
-    table: VerifiedTable,
-    buffers: BufferPool,
-) -> memoryview:
-    """Return the payload whose slice hashes `table` has; raise FedvaultError."""
-    geometry, verified = cipher.geometry, set[int]()
-    size, payload = geometry.data_shards * geometry.chunk_bytes, buffers.allocate(cipher.header.length)
+class SliceReads(NamedTuple):
+    """How to read the slices of a model in one form: whole, or as deltas.
+
+    `accept(index, body)` verifies a body and writes its slice, or raises IntegrityError. It needs the hash
+    table, and so is called only once `has_table` is set.
+    """
+
+    create_request: Callable[[int], ReadModelSlice]
+    body_bytes: Sequence[int]
+    accept: Callable[[int, memoryview], None]
+    has_table: asyncio.Event
+
+
+async def fetch_slices(
+    transfers: Transfers, routes: ModelRoutes, receiver: str, reads: SliceReads, buffers: BufferPool
+) -> None:
+    """Return once `reads` has accepted each slice; raise FedvaultError."""
+    verified, size = set[int](), max(reads.body_bytes)
     # The last body to be released is used next, so that few pages are ever touched.
     memory = buffers.allocate(routes.max_concurrent_reads * size)
     idle_bodies = [memory[offset : offset + size] for offset in range(0, len(memory), size)]
@@ -154,21 +166,29 @@ async def download_model(
     # By the `route` of a relaying member: the slices of its own share that it was asked for and has not sent.
     owed_slices: dict[Hashable, set[int]] = {}
 
-    async def fetch_slice(index: int, source: Source) -> None:
+    def accept_body(index: int, source: Source, body: memoryview) -> None:
+        # A duplicate transfer must not overwrite verified bytes.
+        if index not in verified:
+            reads.accept(index, body[: reads.body_bytes[index]])
+            verified.add(index)
+        owed_slices.get(source.route, set()).discard(index)
+
+    async def read_slice(index: int, source: Source) -> tuple[Source, memoryview] | None:
+        """Return a body that has arrived before the hash table. A wait here would make the transfer late."""
         if source.cost == RELAY_COST:
             owed_slices.setdefault(source.route, set()).add(index)
         # Only a hedge can find no idle body.
-        body = idle_bodies.pop() if idle_bodies else memoryview(bytearray(size))
+        body, is_early = idle_bodies.pop() if idle_bodies else memoryview(bytearray(size)), False
         try:
-            await read_body(transfers, source.peer, ReadModelSlice(cipher.header.round_id, index), body)
-            # A duplicate transfer must not overwrite verified bytes.
-            if index not in verified:
-                parts = get_parts(payload, geometry.locate_plaintext(index))
-                cipher.decrypt_stripe(table.hashes, index, geometry.split_chunks(body), parts)
-                verified.add(index)
-            owed_slices.get(source.route, set()).discard(index)
+            request = reads.create_request(index)
+            await read_body(transfers, source.peer, request, body[: reads.body_bytes[index]])
+            if is_early := not reads.has_table.is_set():
+                return source, body
+            accept_body(index, source, body)
+            return None
         finally:
-            idle_bodies.append(body)
+            if not is_early:
+                idle_bodies.append(body)
 
     def list_sources(sources: list[Source], job: Job) -> list[Source]:
         """A hedge avoids the members that owe a slice.
@@ -181,15 +201,49 @@ async def download_model(
             preferred = [item for item in sources if not (job.running and owed_slices.get(item.route))]
         return sources if job.tried.issuperset(preferred) else preferred
 
-    def create_job(sources: list[Source]) -> Job:
-        return Job(1, size, partial(list_sources, sources), wait_seconds=routes.max_wait_seconds)
+    async def fetch_slice(index: int) -> None:
+        sources = routes.list_sources(index, receiver)
+        while index not in verified:
+            job = Job(
+                1,
+                reads.body_bytes[index],
+                partial(list_sources, sources),
+                wait_seconds=routes.max_wait_seconds,
+            )
+            if early := await transfers.fetch_one(job, partial(read_slice, index)):
+                source, body = early
+                await reads.has_table.wait()
+                try:
+                    accept_body(index, source, body)
+                except IntegrityError:
+                    transfers.record_failure(source.peer)
+                idle_bodies.append(body)
 
     async def fetch_remaining() -> None:
         for index in remaining:
-            await transfers.fetch_one(
-                create_job(routes.list_sources(index, receiver)), partial(fetch_slice, index)
-            )
+            await fetch_slice(index)
 
     remaining = iter(routes.order_slices(receiver))
     await gather_all(fetch_remaining() for _ in range(routes.max_concurrent_reads))
+
+
+async def download_model(
+    transfers: Transfers,
+    routes: ModelRoutes,
+    receiver: str,
+    cipher: BlobCipher,
+    table: VerifiedTable,
+    buffers: BufferPool,
+) -> memoryview:
+    """Return the payload whose slice hashes `table` has; raise FedvaultError."""
+    geometry, payload, has_table = cipher.geometry, buffers.allocate(cipher.header.length), asyncio.Event()
+    has_table.set()
+
+    def accept_slice(index: int, body: memoryview) -> None:
+        parts = get_parts(payload, geometry.locate_plaintext(index))
+        cipher.decrypt_stripe(table.hashes, index, geometry.split_chunks(body), parts)
+
+    body_bytes = [geometry.data_shards * geometry.chunk_bytes] * geometry.stripe_count
+    reads = SliceReads(partial(ReadModelSlice, cipher.header.round_id), body_bytes, accept_slice, has_table)
+    await fetch_slices(transfers, routes, receiver, reads, buffers)
     return payload

@@ -187,6 +187,16 @@ def write_file(
     sync_directory(path.parent)
 
 
+def write_cache_file(path: Path, data: Buffer) -> None:
+    """Make `path` appear whole to other processes, for its owner alone. A power loss can leave any bytes."""
+    _remove_abandoned_temporaries(path.parent)
+    with _open_temporary_file(path, 0o600) as (temporary, file):
+        inherit_owner(file.fileno(), path)
+        file.write(data)
+        file.flush()
+        os.replace(temporary, path)
+
+
 def find_unused_path(directory: Path, name_template: str) -> Path:
     """Return the first absent path in `directory`, with "", "-2", "-3", ... for {} in `name_template`."""
     suffixes = (f"-{number}" if number > 1 else "" for number in itertools.count(1))

@@ -6,14 +6,21 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM, AESSIV
 
-from fedvault.formats.blobs import BlobHeader
+from fedvault.formats.blobs import BlobHeader, PayloadShape
 from fedvault.formats.encoding import Buffer, Tag, encode
+from fedvault.formats.masking import count_delta_bytes
 from fedvault.shards.errors import InvalidBlobError, create_invalid_blob_error, describe_blob
 from fedvault.shards.fingerprints import combine_slice_hashes, hash_slice
-from fedvault.shards.geometry import Geometry
+from fedvault.shards.geometry import AUTHENTICATION_TAG_BYTES, Geometry
 
 NONCE_BYTES = 12
 SIV_KEY_BYTES = 64
+DELTA_SALT_BYTES = 32
+
+
+def count_encrypted_delta_bytes(shape: PayloadShape, index: int) -> int:
+    element_count = len(shape.locate_slice(index)[0]) // shape.element_bytes
+    return DELTA_SALT_BYTES + count_delta_bytes(element_count) + AUTHENTICATION_TAG_BYTES
 
 
 class BlobCipher:
@@ -58,6 +65,33 @@ class BlobCipher:
             return AESGCM(self._content_key)
         return AESGCM(blake3(Tag.SLICE_KEY.value + sealed_hash, key=self._content_key).digest())
 
+    def _derive_delta_key(self, context: bytes) -> bytes:
+        return blake3(Tag.DELTA_KEY.value + context, key=self._content_key).digest()
+
+    def encrypt_delta(self, stripe: int, delta: Buffer) -> bytes:
+        """Return a salt and the ciphertext of a slice's delta.
+
+        Several deltas can give one slice, so the slice's hash cannot select the key. The salt is a keyed hash
+        of `delta` and selects it, so a key encrypts one plaintext. Correct aggregators return equal bytes.
+        """
+        salt = blake3(delta, key=self._derive_delta_key(b"")).digest(DELTA_SALT_BYTES)
+        cipher = AESGCM(self._derive_delta_key(salt))
+        return salt + cipher.encrypt(stripe.to_bytes(NONCE_BYTES), delta, self._associated_data)
+
+    def decrypt_delta(self, stripe: int, data: memoryview) -> bytes:
+        """Every reader of the model can encrypt a delta, so only `verify_slice` shows that it is correct."""
+        cipher = AESGCM(self._derive_delta_key(bytes(data[:DELTA_SALT_BYTES])))
+        try:
+            return cipher.decrypt(
+                stripe.to_bytes(NONCE_BYTES), data[DELTA_SALT_BYTES:], self._associated_data
+            )
+        except InvalidTag:
+            raise create_invalid_blob_error(self.header) from None
+
+    def verify_slice(self, table: bytes, stripe: int, parts: Sequence[memoryview]) -> None:
+        if hash_slice(parts) != self.open_hash(table, stripe):
+            raise create_invalid_blob_error(self.header)
+
     def _split_parts(
         self, stripe: int, parts: Sequence[memoryview]
     ) -> Iterator[tuple[bytes, list[memoryview]]]:
@@ -96,5 +130,5 @@ class BlobCipher:
                     raise create_invalid_blob_error(self.header)
         except InvalidTag:
             raise create_invalid_blob_error(self.header) from None
-        if sealed_hash and hash_slice(parts) != self.open_hash(table, stripe):
-            raise create_invalid_blob_error(self.header)
+        if sealed_hash:
+            self.verify_slice(table, stripe, parts)

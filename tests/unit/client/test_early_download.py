@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from fedvault.client import blob_reads
+from fedvault.client import blob_reads, early_downloads
 from tests.support.consortium import Consortium
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
@@ -16,8 +16,8 @@ DOWNLOAD_SECONDS = 100
 @pytest.mark.parametrize(
     ("byte_rate", "expected"),
     [
-        (0, (b"from the holders", 1 + blob_reads.EARLY_STALL_SECONDS)),
-        (1000, (b"from the holders", 1 + blob_reads.EARLY_STALL_SECONDS)),
+        (0, (b"from the holders", 1 + early_downloads.EARLY_STALL_SECONDS)),
+        (1000, (b"from the holders", 1 + early_downloads.EARLY_STALL_SECONDS)),
         (200_000, (b"from the relays", DOWNLOAD_SECONDS)),
     ],
 )
@@ -32,6 +32,7 @@ def test_holders_replace_an_early_download_only_if_it_stalls(monkeypatch, byte_r
     proof = SimpleNamespace(record=record, header=header, anchor=SimpleNamespace(commit=ledger.head_commit))
     session = mock.AsyncMock(genesis=consortium.genesis, model_layout=SimpleNamespace(matches=bool))
     session.ledger.head = session.ledger.wait_for_head.return_value = ledger.head
+    session.ledger.get_round_id, session.model_cache = int, mock.Mock()
     session.pool.count_received_bytes = lambda: byte_rate * read_loop_time()
     session.keyring.wait_for_model_cipher.return_value = mock.Mock()
 
@@ -44,8 +45,8 @@ def test_holders_replace_an_early_download_only_if_it_stalls(monkeypatch, byte_r
         return SimpleNamespace(proof=proof, holders=())
 
     table_reply = record.attested.manifest.model, mock.Mock()
-    monkeypatch.setattr(blob_reads, "fetch_model_table", mock.AsyncMock(return_value=table_reply))
-    monkeypatch.setattr(blob_reads, "download_model", download_model)
+    monkeypatch.setattr(early_downloads, "fetch_model_table", mock.AsyncMock(return_value=table_reply))
+    monkeypatch.setattr(early_downloads, "download_model", download_model)
     monkeypatch.setattr(blob_reads, "find_certified", find_certified)
     monkeypatch.setattr(blob_reads, "read_model_payload", mock.AsyncMock(return_value=b"from the holders"))
     model, seconds = run_in_virtual_time(blob_reads.read_new_model(session, 1))

@@ -6,15 +6,23 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping
 from typing import TypeVar
 
+from fedvault.coordination.view import RoundView
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.config import Identity
-from fedvault.formats.encoding import Tag
-from fedvault.formats.model_requests import GetModelTable, ModelTable, ReadModelShard, ReadModelSlice
+from fedvault.formats.encoding import Buffer, Tag
+from fedvault.formats.model_requests import (
+    GetModelTable,
+    ModelTable,
+    ReadModelDelta,
+    ReadModelShard,
+    ReadModelSlice,
+)
 from fedvault.network.server import Reply
 from fedvault.remote.keyring import check_auditor_approval
 from fedvault.runtime.tasks import ConditionWaiters, run_with_timeout
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.round_runner import RoundRunner
+from fedvault.services.aggregator.workspace import ModelSlice
 from fedvault.services.read_limits import ReadLimiter
 from fedvault.services.reply_slots import acquire_reply_slot
 from fedvault.shards.geometry import Geometry
@@ -45,6 +53,8 @@ class ModelServer:
         self._period, self._limiter = 0.0, ReadLimiter()
         # By signer and round: the permits that have been used in this period.
         self._permits: defaultdict[tuple[str, int], set[tuple[int, bytes]]] = defaultdict(set)
+        # By round and the slice's row of the hash table, so that all replies share one copy.
+        self._encrypted_deltas: dict[int, dict[bytes, bytes]] = {}
 
     def _authorize_reader(self, peer: Identity, round_number: int) -> None:
         """An organization that has stopped being a reader within the round has its key, and may not relay."""
@@ -93,18 +103,33 @@ class ModelServer:
             )
         return result
 
-    async def _wait_for_chunks(self, round_number: int, slices: range) -> tuple[Geometry, list[memoryview]]:
-        def get_chunks(runner: RoundRunner) -> tuple[Geometry, list[memoryview]] | None:
+    async def _wait_for_slices(self, round_number: int, slices: range) -> tuple[RoundView, list[ModelSlice]]:
+        def get_slices(runner: RoundRunner) -> tuple[RoundView, list[ModelSlice]] | None:
             published = runner.list_published_slices()
             if not all(index in published for index in slices):
                 return None
-            return Geometry(runner.coordinator.view.model_header), [
-                published[index].chunks for index in slices
-            ]
+            return runner.coordinator.view, [published[index] for index in slices]
 
         return await self._wait_for_result(
-            round_number, get_chunks, lambda runner: runner.may_compute(slices.start)
+            round_number, get_slices, lambda runner: runner.may_compute(slices.start)
         )
+
+    async def _wait_for_chunks(self, round_number: int, slices: range) -> tuple[Geometry, list[memoryview]]:
+        view, results = await self._wait_for_slices(round_number, slices)
+        return Geometry(view.model_header), [item.chunks for item in results]
+
+    async def _encrypt_delta(self, view: RoundView, index: int, result: ModelSlice) -> bytes:
+        context, header = self._context, view.model_header
+        if result.delta is None:
+            raise RefusedError(f"the model of round {header.round_id} has no delta", "not_found")
+        self._encrypted_deltas = {
+            number: self._encrypted_deltas.get(number, {}) for number in (*self._runners, header.round_number)
+        }
+        if result.row not in (deltas := self._encrypted_deltas[header.round_number]):
+            generation = view.model_key_generation
+            cipher = await context.keyring.wait_for_model_cipher(context.ledger, header, generation)
+            deltas[result.row] = cipher.encrypt_delta(index, result.delta)
+        return deltas[result.row]
 
     async def read_table(self, peer: Identity, request: GetModelTable) -> ModelTable | None:
         self._authorize_reader(peer, request.round_number)
@@ -126,11 +151,16 @@ class ModelServer:
     async def read_slice(self, peer: Identity, request: ReadModelSlice) -> Reply:
         self._authorize_reader(peer, request.round_number)
         slices = range(request.slice_index, request.slice_index + 1)
-        geometry, (chunks,) = await self._wait_for_chunks(request.round_number, slices)
-        await self._authorize_reply(peer, request.round_number)
+        view, (result,) = await self._wait_for_slices(request.round_number, slices)
+        geometry = Geometry(view.model_header)
         size = geometry.data_shards * geometry.chunk_bytes
-        self._limiter.admit_read(peer.organization, request.round_number, size * geometry.stripe_count, size)
-        return Reply(None, chunks[:size])
+        body: Buffer = result.chunks[:size]
+        if isinstance(request, ReadModelDelta):
+            body = b"" if request.is_probe else await self._encrypt_delta(view, request.slice_index, result)
+        await self._authorize_reply(peer, request.round_number)
+        model_bytes = size * geometry.stripe_count
+        self._limiter.admit_read(peer.organization, request.round_number, model_bytes, len(body))
+        return Reply(None, body)
 
     def _charge_permit(self, signer: str, peer_key: bytes, request: ReadModelShard, shard_count: int) -> None:
         """A holder keeps its permits of earlier rounds, so they must not count against a later round."""

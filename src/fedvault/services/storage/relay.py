@@ -4,9 +4,9 @@ import asyncio
 from functools import cached_property, partial
 
 from fedvault.errors import RefusedError, UnavailableError
-from fedvault.formats.blobs import BlobHeader
+from fedvault.formats.blobs import BlobHeader, PayloadShape
 from fedvault.formats.config import Identity
-from fedvault.formats.model_requests import ReadModelSlice
+from fedvault.formats.model_requests import ReadModelDelta, ReadModelSlice
 from fedvault.formats.statements import StoredModel
 from fedvault.network.server import Reply
 from fedvault.remote.ledger_client import Head
@@ -20,6 +20,7 @@ from fedvault.remote.new_models import (
 from fedvault.services.read_limits import ReadLimiter
 from fedvault.services.storage.access import STATE_WAIT_SECONDS, AuditorApprovals
 from fedvault.services.storage.node import NodeContext
+from fedvault.shards.cipher import count_encrypted_delta_bytes
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedTable, verify_shard
 from fedvault.transfers.model_routes import ModelRoutes
@@ -34,15 +35,21 @@ def is_round_decided(node: NodeContext, task: str, round_number: int) -> bool:
 
 
 class _RelayedModel:
-    """The model of the decided round of `head`. Each slice is fetched once, so no reader can add traffic."""
+    """The model of the decided round of `head`. Each slice is fetched once, so no reader can add traffic.
+
+    In a masked round the relay starts with the deltas, and fetches a whole slice only for a reader that asks.
+    """
 
     def __init__(self, node: NodeContext, head: Head, header: BlobHeader, routes: ModelRoutes) -> None:
         self._node, self._head, self.header, self._routes = node, head, header, routes
         self._geometry, self._limiter = Geometry(header), ReadLimiter()
         self._endpoint = head.config.nodes[node.node_id].endpoint
-        self._fallback_slices = routes.list_relayed_slices(self._endpoint, as_fallback=True)
+        own_slices = routes.list_relayed_slices(self._endpoint)
+        self._served_slices = {*own_slices, *routes.list_relayed_slices(self._endpoint, as_fallback=True)}
+        self._has_deltas = head.state.masked_round is not None
+        # By the slice index, and whether it is the delta.
         self._slices = {
-            index: self._start_fetch(index) for index in routes.list_relayed_slices(self._endpoint)
+            (index, self._has_deltas): self._start_fetch(index, self._has_deltas) for index in own_slices
         }
 
     @cached_property
@@ -75,17 +82,32 @@ class _RelayedModel:
             downloads, create_job(), lambda _: request, verify
         )
 
-    def _start_fetch(self, index: int) -> "asyncio.Future[memoryview | None]":
-        return start_fetch(self._node.start_task, self._fetch_slice(index))
+    async def _fetch_delta(self, index: int) -> memoryview:
+        """Only a reader with the key and the parent can verify a delta. It has other sources."""
+        assert isinstance(self.header.size, PayloadShape)
+        sources = self._routes.list_relay_sources(index, self._endpoint)
+        job = Job(1, count_encrypted_delta_bytes(self.header.size, index), lambda _: sources)
+        read = await read_early(self._node.downloads, job, ReadModelDelta(self.header.round_id, index))
+        self._node.counters["relay_received_bytes"] += len(read.body)
+        return read.body
 
-    async def read_slice(self, organization: str, index: int) -> memoryview:
-        if index not in self._slices:
-            if index not in self._fallback_slices:
-                raise RefusedError(f"the node does not relay slice_index={index}", "not_found")
-            self._slices[index] = self._start_fetch(index)
-        if (data := await asyncio.shield(self._slices[index])) is None:
+    def _start_fetch(self, index: int, is_delta: bool) -> "asyncio.Future[memoryview | None]":
+        return start_fetch(
+            self._node.start_task, (self._fetch_delta if is_delta else self._fetch_slice)(index)
+        )
+
+    async def read_slice(self, organization: str, request: ReadModelSlice) -> memoryview:
+        index, is_delta = key = request.slice_index, isinstance(request, ReadModelDelta)
+        if index not in self._served_slices or (is_delta and not self._has_deltas):
+            raise RefusedError(f"the node does not relay slice_index={index}", "not_found")
+        if key not in self._slices:
+            self._slices[key] = self._start_fetch(*key)
+        if (data := await asyncio.shield(self._slices[key])) is None:
             raise UnavailableError(f"the relay cannot read slice_index={index} from its aggregators")
-        self._limiter.admit_read(organization, self.header, len(data) * len(self._slices), len(data))
+        if isinstance(request, ReadModelDelta) and request.is_probe:
+            return data[:0]
+        slice_bytes = self._geometry.data_shards * self._geometry.chunk_bytes
+        self._limiter.admit_read(organization, self.header, slice_bytes * len(self._slices), len(data))
         return data
 
 
@@ -119,7 +141,7 @@ class Relay:
             head.config.get_trainer(peer.organization)
         if model is None or model.header.round_id != request.round_id:
             raise RefusedError(f"the node does not relay the model of round {request.round_id}", "not_found")
-        data = await model.read_slice(peer.organization, request.slice_index)
+        data = await model.read_slice(peer.organization, request)
         node.pacer.record_round_traffic(model.header.length)
         node.counters["relay_sent_bytes"] += len(data)
         return Reply(None, data)
