@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fedvault.founding.settings import convert_settings
 from fedvault.home.directory import INITIAL_MODEL_FILE_NAME
-from fedvault.local_cluster.creation import create_cluster
+from fedvault.local_cluster import creation
 from fedvault.local_cluster.directory import ClusterDirectory, Process
 from fedvault.local_cluster.synthetic import load_layout
 
@@ -25,6 +25,12 @@ def assign_members(descriptions, trainer_count):
     trainer_hosts = trainer_hosts or [index for index, role in enumerate(roles) if role == "member"]
     indexes += [trainer_hosts[number % len(trainer_hosts)] for number in range(extra_count)]
     return {f"member-{number:02}": index for number, index in enumerate(indexes)}
+
+
+def assign_inspectors(descriptions):
+    """Return the host index of each neutral inspector by name."""
+    indexes = [index for index, description in enumerate(descriptions) if description["role"] == "inspector"]
+    return {f"inspector-{number}": index for number, index in enumerate(indexes)}
 
 
 def _create_settings(options, descriptions, member_hosts):
@@ -45,6 +51,12 @@ def _create_settings(options, descriptions, member_hosts):
         table.setdefault("aggregation", {})["aggregators"] = (
             "members" if options.all_aggregate else aggregators
         )
+    if options.privacy:
+        table.setdefault("aggregation", {})["privacy"] = options.privacy
+    if (inspectors := assign_inspectors(descriptions)) and table.get("aggregation", {}).get(
+        "privacy"
+    ) != "plaintext":
+        table.setdefault("aggregation", {}).setdefault("inspectors", list(inspectors))
     entries = [{key: value for key, value in entry.items() if value} for entry in members.values()]
     return convert_settings(table | {"members": entries})
 
@@ -56,7 +68,18 @@ def found_consortium(options, descriptions, member_hosts, auditor_directory):
     with tempfile.TemporaryDirectory(dir=auditor_directory) as path:
         seed = ClusterDirectory(Path(path) / "seed")
         settings = _create_settings(options, descriptions, member_hosts)
-        create_cluster(seed.directory, settings, spec, model, options.base_port + 1, hosts)
+        # Releases before 0.4 have no inspectors.
+        names = getattr(creation, "list_inspector_names", lambda settings: ())(settings)
+        neutral_hosts = assign_inspectors(descriptions)
+        owner_hosts = member_hosts | {
+            name: member_hosts.get(name, neutral_hosts.get(name, 0)) for name in names
+        }
+        arguments = (
+            {"inspector_hosts": {name: options.hosts[owner_hosts[name]] for name in names}} if names else {}
+        )
+        creation.create_cluster(
+            seed.directory, settings, spec, model, options.base_port + 1, hosts, **arguments
+        )
         all_processes, genesis = seed.read_processes(), seed.genesis_path.read_bytes()
 
         def pack_file(path):
@@ -69,7 +92,10 @@ def found_consortium(options, descriptions, member_hosts, auditor_directory):
 
         def pack_members(names):
             processes = [process for process in all_processes if process.member in names]
-            roots = [seed.auditor_home, *map(seed.get_member_home, names)]
+            roots = [
+                seed.auditor_home,
+                *(path for name in names for path in seed.directory.glob(f"*s/{name}")),
+            ]
             roots += [seed.get_data_directory(process.name) for process in processes]
             paths = [seed.genesis_path, *(path for root in roots for path in sorted(root.rglob("*")))]
             files = {
@@ -79,7 +105,7 @@ def found_consortium(options, descriptions, member_hosts, auditor_directory):
 
         install_package(pack_members([]), options, ClusterDirectory(auditor_directory))
         return [
-            pack_members([name for name, host in member_hosts.items() if host == index])
+            pack_members([name for name, host in owner_hosts.items() if host == index])
             for index in range(len(descriptions))
         ]
 

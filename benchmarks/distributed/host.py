@@ -36,9 +36,11 @@ def read_socket_bytes():
     return dict(socket_counters["read_socket_bytes"]())
 
 
-def select_traffic(preset, round_number):
-    """Round 1 has no history to audit."""
-    return TRAFFIC_PRESETS[preset] if round_number > 1 else PLAIN_TRAFFIC
+def select_traffic(preset, round_number, config):
+    """Round 1 has no history to audit. Releases before 0.4 have no masked rounds."""
+    if round_number > 1:
+        return TRAFFIC_PRESETS[preset]
+    return TRAFFIC_PRESETS[preset].get_warm_up(True) if getattr(config, "is_masked", False) else PLAIN_TRAFFIC
 
 
 def read_host_cpu_ticks():
@@ -55,7 +57,8 @@ class Host:
         self._servers = cluster.select_processes()
         self._log_offsets = defaultdict(int)
         self._start_servers()
-        trainers = list(Home(cluster.auditor_home).genesis.config.trainers)
+        self._config = Home(cluster.auditor_home).genesis.config
+        trainers = list(self._config.trainers)
         self._trainer_count = len(trainers)
         locations = [
             MemberLocation(cluster.get_member_home(name), trainers.index(name), None)
@@ -123,7 +126,7 @@ class Host:
         return {"jobs": jobs, "warnings": warnings}
 
     def run_round(self, channel, round_number, spread_seconds):
-        traffic = select_traffic(self._options.traffic, round_number)
+        traffic = select_traffic(self._options.traffic, round_number, self._config)
         schedules = traffic.draw_schedules(self._trainer_count, spread_seconds, round_number)
         self._call_members("prepare_updates", traffic.draw_norm_factors(self._trainer_count))
         # Release 0.2 lacks `sync_file_system`.

@@ -60,6 +60,7 @@ def format_round(result):
     yield (
         f"round {result['round']} {describe_case(result)}: "
         f"close-to-model {result['close_to_model_seconds']:.2f}, "
+        f"last-submit-to-model {result['last_submit_to_model_seconds']:.2f}, "
         f"round {result['round_seconds']:.2f}, saved {_format_percentiles(result['saved_seconds'])}, "
         f"{len(result['audit_read_seconds'])}/{result['audit_request_count']} audit reads, model checked"
     )
@@ -68,6 +69,10 @@ def format_round(result):
         f"{name} {_format_values(values)}" for name, values in result["timeline"].items() if name in names
     )
     yield f"  {', '.join(events)}"
+    cpu_seconds = Counter()
+    for host in result["hosts"]:
+        cpu_seconds.update({role: entry["cpu_seconds"] for role, entry in host["roles"].items()})
+    yield "  CPU s: " + ", ".join(f"{role} {seconds:.1f}" for role, seconds in cpu_seconds.items())
     warnings = sum((Counter(host["warnings"]) for host in result["hosts"]), Counter())
     yield from (f"  {count} x {text}" for text, count in warnings.most_common(MAX_WARNING_COUNT))
 
@@ -94,13 +99,15 @@ def _format_roles(results):
 
 
 def _format_case(results, per_member):
-    close_seconds, round_seconds = (
-        [result[key] for result in results] for key in ("close_to_model_seconds", "round_seconds")
+    close_seconds, submit_seconds, round_seconds = (
+        [result[key] for result in results]
+        for key in ("close_to_model_seconds", "last_submit_to_model_seconds", "round_seconds")
     )
     saved_seconds = [value for result in results for value in result["saved_seconds"]]
     yield (
         f"{describe_case(results[0])} x{len(results)}: close-to-model {median(close_seconds):.2f} (worst "
-        f"{max(close_seconds):.2f}), round {median(round_seconds):.2f} (worst {max(round_seconds):.2f}), "
+        f"{max(close_seconds):.2f}), last-submit-to-model {median(submit_seconds):.2f} (worst "
+        f"{max(submit_seconds):.2f}), round {median(round_seconds):.2f} (worst {max(round_seconds):.2f}), "
         f"saved {_format_percentiles(saved_seconds)} n={len(saved_seconds)}"
     )
     events, phases = defaultdict(list), defaultdict(list)

@@ -86,7 +86,7 @@ class RoundRecorder:
     def record_round(self, spread_seconds, idle_seconds):
         time.sleep(idle_seconds)
         round_number = self.model.next_round
-        traffic = select_traffic(self._options.traffic, round_number)
+        traffic = select_traffic(self._options.traffic, round_number, self.config)
         times, audit_seconds = self._time_round(traffic)
         hosts = self._barrier.receive_values()
         self.model = fetch_checked_model(self._client, self.model, traffic, self._options.timeout)
@@ -105,6 +105,9 @@ class RoundRecorder:
             "faults": [fault[1:] for fault in self._options.faults if fault[0] == round_number],
             "round_seconds": summary.round_seconds,
             "close_to_model_seconds": summary.close_to_model_seconds,
+            "last_submit_to_model_seconds": round(
+                max(item.model_at for item in times) - max(item.submitted_at for item in times), 4
+            ),
             "saved_seconds": summary.saved_seconds,
             "timeline": report.compute_timeline(times, commits, hosts),
             **figures.describe_round(list(self.config.trainers), times, self.model, audit_seconds, commits),
@@ -160,6 +163,11 @@ def parse_rounds(context, parameter, values):
     "--trainers",
     type=click.IntRange(4, 1000),
     help="The total. Trainer hosts, or else member hosts, get the others.",
+)
+@click.option(
+    "--privacy",
+    type=click.Choice(["masked", "plaintext"]),
+    help="Set aggregation.privacy. Each inspector host runs one inspector; without any, host 0 does.",
 )
 @click.option("--all-aggregate", is_flag=True, help='Set aggregation.aggregators to "members".')
 @click.option("--layout", type=PATH, help="Default: the built-in 60 MB layout.")

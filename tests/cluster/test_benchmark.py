@@ -196,6 +196,42 @@ def test_bad_option_is_named(arguments, options, expected):
     assert expected in run_cli(*arguments, *options, "--json", expected_status=2).json["message"]
 
 
+def test_masked_rounds_clip_the_large_updates_that_the_warm_up_excludes(tmp_path):
+    options = [
+        "--members",
+        4,
+        "--privacy",
+        "masked",
+        "--arrivals",
+        "burst",
+        "--rounds",
+        1,
+        "--revocations",
+        0,
+    ]
+    options += ["--layout", write_small_layout(tmp_path, 2**14), "--directory", tmp_path / "cluster"]
+    report = run_cli("bench", *options, "--json").json
+    (entry,) = report["rounds"]
+    assert (report["privacy"], report["aggregators"], report["warm_up"]["excluded_count"]) == ("masked", 4, 1)
+    assert (entry["clipped_count"], entry["excluded_count"]) == (1, 0)
+    assert entry["close_to_model_seconds"] < entry["last_submit_to_model_seconds"] <= entry["round_seconds"]
+    assert entry["cpu_seconds"]["inspector"] > 0
+
+
+def test_masked_check_refuses_a_model_with_one_other_update(create_cluster):
+    cluster = create_cluster(aggregation={"privacy": "masked"})
+    auditor = cluster.get_client()
+    parent = auditor.get_model()
+    cluster.run_round()
+    parent = fetch_checked_model(auditor, parent, PLAIN_TRAFFIC, TIMEOUT)
+    for index, member in enumerate(cluster.members):
+        update = generate_update(parent.spec, parent.tensors, index, 2, norm_factor=1 if index else -1)
+        cluster.get_client(member).submit_update(update, parent=parent)
+    auditor.wait_for_model(2, TIMEOUT)
+    with pytest.raises(IntegrityError, match="differs from the float64 computation"):
+        fetch_checked_model(auditor, parent, PLAIN_TRAFFIC, TIMEOUT)
+
+
 def test_check_refuses_a_model_of_other_updates(cluster):
     auditor, traffic = cluster.get_client(), Traffic(revocation_count=0)
     parent = auditor.get_model()

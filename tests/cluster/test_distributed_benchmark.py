@@ -67,13 +67,28 @@ def test_separate_hosts_run_checked_rounds_with_realistic_traffic(run_rounds, tm
     assert not list(tmp_path.glob("host-*/*"))
 
 
+def test_masked_rounds_have_an_inspector_on_its_own_host(run_rounds, tmp_path):
+    hosts = run_rounds(lambda index: ["--privacy", "masked", *["--role", "inspector"] * (index == 0), "0x2"])
+    assert [(host.returncode, host.stderr) for host in hosts if host.returncode] == []
+    results = list(map(json.loads, (tmp_path / "output/rounds.jsonl").read_text().splitlines()))
+    assert [(item["excluded_count"], item["clipped_count"]) for item in results] == [(1, 0), (0, 1)]
+    assert [index for index, host in enumerate(results[1]["hosts"]) if "inspector" in host["roles"]] == [0]
+    assert results[1]["hosts"][0]["requests"]["inspector InspectUpdate"] == len(results[1]["members"])
+
+
 def test_config_overrides_the_defaults_and_a_hosts_description(tmp_path):
     (config := tmp_path / "consortium.toml").write_text(
         'rounds.min_updates = 2\n[[members]]\nname = "member-01"\nregion = "north"\nroles = ["trainer"]\n'
     )
     layout, member_hosts = write_small_layout(tmp_path), {f"member-{index:02}": index for index in range(5)}
     options = SimpleNamespace(
-        config=config, layout=layout, scale=1, all_aggregate=False, hosts=[HOST] * 5, base_port=20000
+        config=config,
+        layout=layout,
+        scale=1,
+        all_aggregate=False,
+        privacy=None,
+        hosts=[HOST] * 5,
+        base_port=20000,
     )
     descriptions = [{"role": "member", "region": f"region-{index}", "link_mbit": None} for index in range(5)]
     (directory := tmp_path / "auditor").mkdir()

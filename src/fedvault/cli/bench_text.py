@@ -18,7 +18,10 @@ def format_round(entry: Report) -> str:
     return (
         f"{entry['arrivals']}: round {entry['round_seconds']:.3f} s, "
         f"close-to-model {entry['close_to_model_seconds']:.3f} s, "
-        f"{sum(entry['cpu_seconds'].values()):.1f} CPU s"
+        f"last-submit-to-model {entry['last_submit_to_model_seconds']:.3f} s, "
+        f"{sum(entry['cpu_seconds'].values()):.1f} CPU s ("
+        + ", ".join(f"{role} {seconds:.1f}" for role, seconds in entry["cpu_seconds"].items())
+        + ")"
     )
 
 
@@ -112,6 +115,7 @@ def _format_summary(arrivals: str, rounds: Sequence[Report], floors: Report) -> 
         yield f"burst round time: {_format_times(rounds, 'round_seconds', floors.get('burst'))}"
     close_to_model = _format_times(rounds, "close_to_model_seconds", floors.get("close_to_model"))
     yield f"{arrivals} close-to-model: {close_to_model}"
+    yield f"{arrivals} last-submit-to-model: {_format_times(rounds, 'last_submit_to_model_seconds', None)}"
     saved = [seconds for entry in rounds for seconds in entry["saved_seconds"]]
     yield f"{arrivals} time to saved: p50 {median(saved):.3f} s, max {max(saved):.3f} s, n={len(saved)}"
     if floors and arrivals != "burst":
@@ -158,7 +162,8 @@ def format_report(report: Report) -> Iterator[str]:
     yield from format_table(["", *roles], rows)
     yield ""
     yield (
-        f"{report['members']} members x {format_bytes(report['update_bytes'])} (scale {report['scale']}) on "
+        f"{report['members']} members x {format_bytes(report['update_bytes'])} (scale {report['scale']}), "
+        f"{report['privacy']} with {report['aggregators']} aggregators, on "
         f"{report['cores']} cores and {'a test network' if network else 'loopback'}; "
         "every model matched a float64 computation"
     )

@@ -4,7 +4,6 @@ import math
 import threading
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from statistics import median_high, median_low
 from typing import TypeAlias
 
@@ -19,12 +18,39 @@ Tensors: TypeAlias = Mapping[str, Array]
 ABSOLUTE_TOLERANCE = 1e-13
 
 
-def _compute_bound(size: int, others: list[tuple[float, int]]) -> float:
+def compute_bound(size: int, others: list[tuple[float, int]]) -> float:
     """`others` has the nonzero norm and the size of each other input."""
     if not (norms := [norm for norm, _ in others]):
         return math.inf
     predicted: float = median_high(norm * (size / other_size) ** 0.75 for norm, other_size in others)
     return 2 * min(max(predicted, median_low(norms)), 32 * median_high(norms))
+
+
+def add_deltas(
+    result: dict[str, Array],
+    parent: Tensors,
+    shares: Mapping[str, float],
+    get_update: Callable[[str], Tensors],
+    thread_count: int,
+) -> dict[str, float]:
+    """Add each member's delta times its share to `result`, and return the deltas' norms.
+
+    Each thread holds one update at a time.
+    """
+    locks = {name: threading.Lock() for name in result}
+
+    def add_delta(member: str) -> float:
+        squared_norm = 0.0
+        for name, tensor in get_update(member).items():
+            delta = tensor.astype(np.float64) - parent[name]
+            squared_norm += float(np.square(delta).sum())
+            delta *= shares[member]
+            with locks[name]:
+                result[name] += delta
+        return math.sqrt(squared_norm)
+
+    with ThreadPoolExecutor(thread_count) as executor:
+        return dict(zip(shares, executor.map(add_delta, shares), strict=True))
 
 
 def compute_clipped_mean(
@@ -35,39 +61,28 @@ def compute_clipped_mean(
     *,
     scales_bounds: bool = False,
 ) -> dict[str, Array]:
-    """Return the model for the members in `weights`. Each thread holds one update at a time.
+    """Return the model for the members in `weights`.
 
     With `scales_bounds`, the weights are also the sizes of "scaled_clipped_mean".
     """
     result = {name: tensor.astype(np.float64) for name, tensor in parent.items()}
-    total_weight, locks = sum(weights.values()), {name: threading.Lock() for name in result}
-
-    def add_update(member: str, factor: float) -> float:
-        squared_norm = 0.0
-        for name, tensor in get_update(member).items():
-            delta = tensor.astype(np.float64) - parent[name]
-            squared_norm += float(np.square(delta).sum())
-            delta *= factor * weights[member] / total_weight
-            with locks[name]:
-                result[name] += delta
-        return math.sqrt(squared_norm)
-
-    with ThreadPoolExecutor(thread_count) as executor:
-        norms = dict(zip(weights, executor.map(partial(add_update, factor=1.0), weights), strict=True))
+    total_weight = sum(weights.values())
+    shares = {member: weight / total_weight for member, weight in weights.items()}
+    norms = add_deltas(result, parent, shares, get_update, thread_count)
     sizes = weights if scales_bounds else dict.fromkeys(weights, 1)
     for member, norm in norms.items():
         others = [(norms[other], sizes[other]) for other in norms if other != member and norms[other]]
-        bound = _compute_bound(sizes[member], others)
+        bound = compute_bound(sizes[member], others)
         if norm > bound:
-            add_update(member, bound / norm - 1)
+            add_deltas(result, parent, {member: (bound / norm - 1) * shares[member]}, get_update, 1)
     return result
 
 
-def check_model(model: Tensors, expected: Tensors) -> None:
-    """Raise IntegrityError unless each element is within one float32 spacing of `expected`."""
+def check_model(model: Tensors, expected: Tensors, tolerance: float = ABSOLUTE_TOLERANCE) -> None:
+    """Raise IntegrityError if an element is over `tolerance` and one float32 spacing from `expected`."""
     if model.keys() != expected.keys():
         raise IntegrityError("the model's tensor names differ from those of the float64 computation")
     for name, values in expected.items():
         errors = np.abs(model[name] - values)
-        if not (errors <= np.spacing(np.abs(values).astype(np.float32)) + ABSOLUTE_TOLERANCE).all():
+        if not (errors <= np.spacing(np.abs(values).astype(np.float32)) + tolerance).all():
             raise IntegrityError(f"{name} differs from the float64 computation by up to {errors.max():.3g}")

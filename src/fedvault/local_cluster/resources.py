@@ -43,7 +43,7 @@ def check_resources(genesis: Genesis, directory: Path, round_count: int, worker_
     """Raise UnavailableError, with both figures, unless the run fits on this machine."""
     config, code, length = genesis.config, genesis.config.storage.code, genesis.update_length
     machine_count = sum(len(item.endpoints) for item in config.active_aggregators.values())
-    server_count = len(config.validators) + len(config.nodes) + machine_count
+    server_count = len(config.validators) + len(config.nodes) + machine_count + len(config.active_inspectors)
     aggregator_memory, aggregator_disk = estimate_aggregator_bytes(genesis)
     # A model is float32, so it counts as two updates of a 16-bit spec.
     round_payloads = len(config.trainers) + (1 if genesis.spec.dtype == "float32" else 2)

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import click
 
@@ -34,6 +34,7 @@ def _traffic_option(name: str, field: str, value_type: Any, description: str) ->
     epilog=format_examples(
         "bench",
         "bench --members 7 --arrivals burst --rounds 5 --json",
+        "bench --privacy masked --members 12",
         "bench --network stock --members 8 --arrivals uneven",
         "bench --network equal --arrivals burst --aggregators members",
         "bench --network equal --trainers 300 --aggregators members",
@@ -45,6 +46,7 @@ def _traffic_option(name: str, field: str, value_type: Any, description: str) ->
     "--trainers", type=click.IntRange(4, 1000), help="Add members that only train, up to this total."
 )
 @click.option("--config", type=INPUT_FILE, help="A TOML file with the members and parameters.")
+@click.option("--privacy", type=click.Choice(["masked", "plaintext"]), help="Override aggregation.privacy.")
 @click.option("--aggregators", metavar="members|NAME,...", help="Override the members that aggregate.")
 @click.option(
     "--aggregator-machines", type=click.IntRange(1, 16), help="Override the machines of each aggregator."
@@ -115,6 +117,7 @@ def bench(
     members: int | None,
     trainers: int | None,
     config: Path | None,
+    privacy: Literal["masked", "plaintext"] | None,
     aggregators: str | None,
     aggregator_machines: int | None,
     rounds: int,
@@ -139,7 +142,7 @@ def bench(
     from fedvault.cli.bench_text import format_report, format_round
     from fedvault.founding.settings import read_settings
     from fedvault.local_cluster.bench.scenario import Conditions, run_scenario
-    from fedvault.local_cluster.bench.topology import override_aggregators
+    from fedvault.local_cluster.bench.topology import override_aggregators, override_privacy
     from fedvault.local_cluster.creation import create_default_settings
     from fedvault.local_cluster.emulation.profile import load_profile
 
@@ -153,7 +156,7 @@ def bench(
     if network is None and (declare_links or (mtu, loss_percent, seed) != (None, None, None)):
         raise click.UsageError("--mtu, --loss-percent, --seed and --declare-links need --network")
     settings = read_settings(config) if config else create_default_settings(member_count, trainers or 0)
-    settings = override_aggregators(settings, aggregators, aggregator_machines)
+    settings = override_aggregators(override_privacy(settings, privacy), aggregators, aggregator_machines)
     profile = (
         None if network is None else load_profile(network, mtu=mtu, loss_percent=loss_percent, seed=seed)
     )

@@ -6,6 +6,7 @@ from fedvault.client.results import Model
 from fedvault.errors import IntegrityError
 from fedvault.local_cluster import reference
 from fedvault.local_cluster.bench.traffic import Traffic
+from fedvault.local_cluster.model_check import check_round_model
 from fedvault.local_cluster.synthetic import generate_update
 from fedvault.runtime.host_resources import count_usable_cores
 
@@ -41,12 +42,7 @@ def fetch_checked_model(auditor: Client, parent: Model, traffic: Traffic, timeou
         )
     indexes = {member.name: index for index, member in enumerate(members)}
     omitted = {name for name, ledger_index in revoked.items() if ledger_index < state.close_index}
-    weights = {member.name: member.weight for member in members if member.name not in omitted}
-    if (inputs := [item.member for item in model.manifest.inputs]) != sorted(weights):
-        raise IntegrityError(
-            f"the model of round {round_number} has the inputs {inputs}, expected {sorted(weights)}"
-        )
-
+    senders = [member.name for member in members if member.name not in omitted]
     layout, model_layout = PayloadLayout(parent.spec), PayloadLayout(parent.spec, "float32")
 
     def get_update(member: str) -> reference.Tensors:
@@ -56,13 +52,9 @@ def fetch_checked_model(auditor: Client, parent: Model, traffic: Traffic, timeou
         )
         return _split_elements(layout, payload)
 
-    thread_count = min(MAX_CHECK_THREADS, count_usable_cores())
-    expected = reference.compute_clipped_mean(
-        _split_elements(model_layout, parent.payload),
-        weights,
-        get_update,
-        thread_count,
-        scales_bounds=model.manifest.rule == "scaled_clipped_mean" and not parent.plan.steps,
-    )
-    reference.check_model(_split_elements(model_layout, model.payload), expected)
+    def get_tensors(item: Model) -> reference.Tensors:
+        return _split_elements(model_layout, item.payload)
+
+    config, thread_count = auditor.home.genesis.config, min(MAX_CHECK_THREADS, count_usable_cores())
+    check_round_model(config, parent, model, senders, get_update, get_tensors, thread_count)
     return model

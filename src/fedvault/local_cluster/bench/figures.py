@@ -98,7 +98,11 @@ def describe_round(
     inputs = model.manifest.inputs
     return {
         "clipped_count": sum(item.clip_factor < 1 for item in inputs),
-        "revoked_count": len(names) - len(inputs),
+        "revoked_count": len(names) - len(inputs) - len(model.manifest.excluded),
+        "excluded_count": len(model.manifest.excluded),
+        "last_submit_to_model_seconds": round(
+            max(item.model_at for item in times) - max(item.submitted_at for item in times), 4
+        ),
         "audit_request_count": len(audit_seconds),
         "audit_read_seconds": sorted(round(item, 4) for item in audit_seconds if item is not None),
         "submission_phases": compute_submission_phases(times),

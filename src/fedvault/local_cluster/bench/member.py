@@ -58,12 +58,12 @@ class SimulatedMember:
 
     def run_round(self, start: float, schedule: Schedule) -> MemberTimes:
         round_number = self._model.next_round
-        del self._model
         self._stages.clear()
         sleep_until(start + schedule.submit_seconds)
         submitted_at = time.time()
-        self._client.submit_update(self._update, round_number, timeout=self._timeout)
+        self._client.submit_update(self._update, parent=self._model, timeout=self._timeout)
         saved_at = time.time()
+        del self._model
         if schedule.revoke_seconds is not None:
             stage_count = len(self._stages)
             sleep_until(start + schedule.revoke_seconds)

@@ -167,7 +167,9 @@ class Benchmark:
         `counts_usage` adds requests and bytes to the details, for which it waits for every server's status.
         """
         round_number, processes = self.next_round, list(self._list_processes())
-        traffic = self.traffic if round_number > 1 else PLAIN_TRAFFIC
+        traffic = (
+            self.traffic if round_number > 1 else self.traffic.get_warm_up(self.genesis.config.is_masked)
+        )
         schedules = traffic.draw_schedules(len(self._names), spread_seconds, round_number)
         self._prepare_updates(traffic)
         self.ledger.skip_committed(self._timeout)

@@ -24,7 +24,7 @@ from fedvault.local_cluster.bench.topology import (
     scale_link_rates,
 )
 from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, Traffic
-from fedvault.local_cluster.creation import count_ports, create_cluster
+from fedvault.local_cluster.creation import count_ports, create_cluster, list_inspector_names
 from fedvault.local_cluster.directory import ClusterDirectory
 from fedvault.local_cluster.emulation.network import Network, get_host_address, start_network
 from fedvault.local_cluster.emulation.profile import Profile, Topology
@@ -32,6 +32,7 @@ from fedvault.local_cluster.ports import get_loopback_address, reserve_ports
 from fedvault.local_cluster.resources import check_resources
 from fedvault.local_cluster.synthetic import load_layout
 from fedvault.local_cluster.temporary import create_guarded_directory
+from fedvault.masking.deltas import count_delta_bytes
 from fedvault.runtime.host_resources import count_usable_cores
 
 SETTLE_SECONDS = 3.0
@@ -62,6 +63,12 @@ def _check_config(config: Config, traffic: Traffic) -> None:
         raise InvalidInputError(
             f"--revocations is {traffic.revocation_count}, expected at most {limit}: "
             f"a model needs rounds.min_updates={config.rounds.min_updates} inputs"
+        )
+    large_count = round(traffic.clipped_fraction * len(config.trainers))
+    if config.is_masked and large_count > limit:
+        raise InvalidInputError(
+            f"--clipped-fraction gives {large_count} large updates, expected at most {limit}: "
+            "the first masked round excludes them"
         )
 
 
@@ -102,11 +109,12 @@ def run_benchmark_cluster(
     aggregator_hosts = {
         name: [addresses[host] for host in machines] for name, machines in topology.aggregator_hosts.items()
     }
+    inspector_hosts = {name: addresses[name] for name in list_inspector_names(settings)}
     with create_guarded_directory(directory) as path, ExitStack() as stack:
         cluster, network = ClusterDirectory(path), None
         base_port = stack.enter_context(reserve_ports(count_ports(settings)))
         genesis = create_cluster(
-            path, settings, *load_layout(layout, scale), base_port, hosts, aggregator_hosts
+            path, settings, *load_layout(layout, scale), base_port, hosts, aggregator_hosts, inspector_hosts
         )
         _check_config(genesis.config, conditions.traffic)
         worker_count = len(genesis.config.trainers) + 2 * count_auditors(conditions.traffic)
@@ -125,12 +133,13 @@ def _describe_network(benchmark: Benchmark) -> dict[str, Any] | None:
     if benchmark.network is None:
         return None
     topology, genesis = benchmark.network.topology, benchmark.genesis
+    update_bytes, model_bytes = genesis.update_length, len(benchmark.model.payload)
+    if genesis.config.is_masked:
+        update_bytes, model_bytes = genesis.masked_shape.length, count_delta_bytes(genesis.spec.element_count)
     return {
         "profile": msgspec.to_builtins(msgspec.structs.asdict(topology.profile)),
         "links": {host: asdict(link) for host, link in topology.links.items()},
-        "floors": compute_floors(
-            topology, genesis.config, genesis.update_length, len(benchmark.model.payload)
-        ),
+        "floors": compute_floors(topology, genesis.config, update_bytes, model_bytes),
     }
 
 
@@ -167,6 +176,9 @@ def run_scenario(
             "members": len(settings.members),
             "trainers": len(benchmark.genesis.config.trainers),
             "validators": len(benchmark.genesis.config.validators),
+            "aggregators": len(benchmark.genesis.config.aggregators),
+            "inspectors": len(benchmark.genesis.config.active_inspectors),
+            "privacy": benchmark.genesis.config.rounds.privacy,
             "update_bytes": benchmark.genesis.update_length,
             "model_bytes": len(benchmark.model.payload),
             "cores": count_usable_cores(),

@@ -4,16 +4,22 @@ import math
 
 from msgspec.structs import replace
 
-from fedvault.formats.config import DEFAULT_LINK_MBIT, format_aggregator_process
+from fedvault.formats.config import DEFAULT_LINK_MBIT, Privacy, format_aggregator_process
 from fedvault.founding.planning import choose_aggregators
 from fedvault.founding.settings import ConsortiumSettings
-from fedvault.local_cluster.creation import assign_regions
+from fedvault.local_cluster.creation import assign_regions, list_inspector_names
 from fedvault.local_cluster.directory import AUDITOR_NAME, Process
 from fedvault.local_cluster.emulation.profile import Profile, Topology, draw_topology
 
 
 def _list_aggregators(settings: ConsortiumSettings) -> tuple[str, ...]:
     return choose_aggregators(settings, assign_regions(settings))
+
+
+def override_privacy(settings: ConsortiumSettings, privacy: Privacy | None) -> ConsortiumSettings:
+    return (
+        replace(settings, aggregation=replace(settings.aggregation, privacy=privacy)) if privacy else settings
+    )
 
 
 def override_aggregators(
@@ -32,16 +38,16 @@ def override_aggregators(
 
 
 def draw_consortium_topology(settings: ConsortiumSettings, profile: Profile, scale: int) -> Topology:
-    """Each member is a host, and so is each machine of an aggregator that has several."""
+    """Each member is a host, and so is a neutral inspector, and each of an aggregator's several machines."""
     aggregators = _list_aggregators(settings)
     aggregator_hosts = {
         entry.name: [f"{entry.name}-{format_aggregator_process(index)}" for index in range(machine_count)]
         for entry in settings.members
         if entry.name in aggregators and (machine_count := entry.aggregator_machines or 1) > 1
     }
-    return draw_topology(
-        profile, assign_regions(settings), scale, aggregators, [AUDITOR_NAME], aggregator_hosts
-    )
+    regions = assign_regions(settings)
+    neutrals = [name for name in list_inspector_names(settings) if name not in (*regions, AUDITOR_NAME)]
+    return draw_topology(profile, regions, scale, aggregators, [AUDITOR_NAME], aggregator_hosts, neutrals)
 
 
 def declare_link_rates(settings: ConsortiumSettings, profile: Profile) -> ConsortiumSettings:

@@ -1,7 +1,7 @@
 """What the members and auditors of a benchmark do in a round. Equal arguments give equal draws."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 # The clipping bound is twice the median norm: above the first range of factors, and below the second.
 UNCLIPPED_NORM_FACTORS, CLIPPED_NORM_FACTORS = (0.8, 1.2), (4.0, 6.0)
@@ -62,6 +62,13 @@ class Traffic:
         return [
             Schedule(delay, max(delays) if index in revoking else None) for index, delay in enumerate(delays)
         ]
+
+    def get_warm_up(self, is_masked: bool) -> "Traffic":
+        """Return the traffic of round 1, which has no history to audit.
+
+        A masked round excludes a large update that it could not clip, so its warm-up has the later norms.
+        """
+        return replace(PLAIN_TRAFFIC, clipped_fraction=self.clipped_fraction if is_masked else 0)
 
     def draw_audited_round(self, generator: random.Random, last_round: int) -> int:
         """Return a round from 1 to `last_round` by Zipf's law, the oldest most often."""

@@ -121,17 +121,24 @@ def draw_topology(
     aggregators: Collection[str] = (),
     auditors: Collection[str] = (),
     aggregator_hosts: Mapping[str, Sequence[str]] | None = None,
+    inspectors: Sequence[str] = (),
 ) -> Topology:
-    """Return the links of the members, in their order, then of `aggregator_hosts` and of the `auditors`.
+    """Return the links of the members, in order, then of `aggregator_hosts`, `auditors` and `inspectors`.
 
     `aggregators` get no slow link, unless every member is one. An auditor's link stands for any number of
     readers, so it has the highest rate, in the first member's region. An aggregator machine has the region
-    and the drawn rate of its member.
+    and the drawn rate of its member. The inspectors are spread evenly over the regions.
     """
-    rates = dict.fromkeys(member_regions, profile.link_mbit) | dict.fromkeys(auditors, MAX_LINK_MBIT)
+    rates = dict.fromkeys((*member_regions, *inspectors), profile.link_mbit)
+    rates |= dict.fromkeys(auditors, MAX_LINK_MBIT)
+    region_names = sorted(set(member_regions.values()))
+    regions = dict(member_regions) | {
+        name: region_names[(2 * index + 1) * len(region_names) // (2 * len(inspectors))]
+        for index, name in enumerate(inspectors)
+    }
     owners = {name: name for name in member_regions}
     owners |= {host: name for name, hosts in (aggregator_hosts or {}).items() for host in hosts}
-    owners |= {name: name for name in auditors}
+    owners |= {name: name for name in (*auditors, *inspectors)}
     if unknown := sorted(profile.links.keys() - owners.keys()):
         raise InvalidInputError(
             f"the network has links.{unknown[0]}, expected a member, an auditor or an aggregator machine"
@@ -144,6 +151,6 @@ def draw_topology(
     links = {}
     for name, owner in owners.items():
         rate, override = rates[owner], profile.links.get(name, LinkOverride())
-        region = member_regions.get(owner) or next(iter(member_regions.values()))
+        region = regions.get(owner) or next(iter(member_regions.values()))
         links[name] = Link(region, (override.up_mbit or rate) / scale, (override.down_mbit or rate) / scale)
     return Topology(profile, links, aggregator_hosts or {})
