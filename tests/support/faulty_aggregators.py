@@ -1,6 +1,7 @@
 """Behaviors of faulty aggregators, for `faulty_servers`."""
 
 import asyncio
+import dataclasses
 import errno
 import logging
 import os
@@ -11,10 +12,15 @@ from msgspec.structs import replace
 
 from fedvault.aggregation import partitions
 from fedvault.aggregation.outcome import Assessment, decide_outcome
-from fedvault.coordination import inputs, jobs
+from fedvault.coordination import inputs, jobs, unmasking
 from fedvault.coordination.coordinator import Coordinator
 from fedvault.errors import UnavailableError
-from fedvault.formats.aggregator_requests import InputMeasurement, PartitionAttestation, SignedManifest
+from fedvault.formats.aggregator_requests import (
+    InputMeasurement,
+    PartitionAttestation,
+    SignedFailure,
+    SignedManifest,
+)
 from fedvault.formats.blobs import Receipt
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import PullModelShard
@@ -71,6 +77,43 @@ def attest_wrong_model():
         if any(item.attestation for item in report.partitions):
             record_fault()
         return report
+
+
+def _change_unmasked_slices(change):
+    @wrap_method(Workspace, "unmask_sum")
+    def unmask_sum(original, *arguments):
+        record_fault()
+        return change(original(*arguments))
+
+
+def attest_wrong_sum():
+    """Attest and serve a masked round's slices with other elements."""
+    _change_unmasked_slices(lambda item: dataclasses.replace(item, elements=item.elements + 1))
+
+
+def attest_oversized_sum():
+    """Attest the right slices of a masked round with a square sum that would fail it."""
+    _change_unmasked_slices(lambda item: dataclasses.replace(item, square_sum=2**90))
+
+
+def sign_failures():
+    """Claim to lack the seeds of a masked round, and sign its failure in place of its manifest."""
+
+    @_forge_reports
+    def forge(coordinator, report, sign):
+        if not coordinator.view.state.decision:
+            return report
+        signature = sign(Tag.ROUND_FAILURE, coordinator.view.create_failure_claim("missing_seed"))
+        failure = SignedFailure("missing_seed", signature)
+        return replace(report, signed_manifest=None, lacks_seeds=True, signed_failure=failure)
+
+
+def shorten_seed_timeout():
+    """For a correct aggregator."""
+    unmasking.SEED_TIMEOUT_SECONDS = 2.0
+    wrap_method(unmasking.Unmasking, "observe_time")(
+        lambda original, *arguments: record_fault() or original(*arguments)
+    )
 
 
 def attest_wrong_manifest():
@@ -138,12 +181,20 @@ def include_revoked_input():
 
 def report_wrong_measurements():
     """Report that the first input is invalid, and that each other one has a huge norm."""
+    _forge_measurements(
+        lambda index: InputMeasurement(None, (10.0**index,)) if index else InputMeasurement("non_finite")
+    )
 
+
+def report_wrong_projections():
+    _forge_measurements(lambda index: InputMeasurement(None, (), bytes([index]) * 1024))
+
+
+def _forge_measurements(create_measurement):
     @_forge_reports
     def forge(coordinator, report, sign):
         measurements = {
-            member: InputMeasurement(None, (10.0**index,)) if index else InputMeasurement("non_finite")
-            for index, member in enumerate(coordinator.view.members)
+            member: create_measurement(index) for index, member in enumerate(coordinator.view.members)
         }
         view, partitions = coordinator.view, []
         rows = view.encode_measurements(measurements)
