@@ -4,10 +4,17 @@ Each entry records a problem, the options with their measurements, and the decis
 not updated, so module names in them may be outdated. [The docs](../README.md) describe the current product.
 
 - The numbers are not chronological. Entries below 100 belong to release 0.1, those from 100 to 499 to release 0.2, and
-  those from 500 to release 0.3.
+  those from 500 to 1999 to release 0.3, and later ones to release 0.4.
 - **Holds:** the decision is in force. **Revised:** a later entry changes a part of it. **Superseded:** a later entry replaces it.
 - Figures apply to the commit that was measured, also in an entry that holds.
 - `baseline`, or "the baseline", in entries 04 to 06 is commit a835ea9, the first complete version. Clones do not have that tag.
+
+## Release 0.4
+
+| Entry | Decision or result | Status |
+| --- | --- | --- |
+| [2000 Masked rounds](2000-masked-rounds.md) | Trainers add masks that cancel in the sum, and inspectors check each norm from the seeds. | Holds |
+| [2001 Masking kernels](2001-masking-kernels.md) | One AES-GCM call for each slice and seed; projections by BLAS, and not by an integer library. | Holds |
 
 ## Ledger
 

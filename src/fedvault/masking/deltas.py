@@ -7,8 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedvault.formats.encoding import Buffer
-from fedvault.formats.sizes import divide_rounding_up
+from fedvault.formats.sizes import divide_rounding_up, round_up
 from fedvault.masking.scales import SliceLayout
+from fedvault.masking.scratch import get_scratch
 
 ROW_ELEMENTS = 256
 MAX_CODE = 32767
@@ -19,9 +20,9 @@ def count_delta_bytes(element_count: int) -> int:
 
 
 def _convert_to_rows(values: NDArray[np.int16] | NDArray[np.int32]) -> NDArray[np.float32]:
-    rows = np.empty((divide_rounding_up(len(values), ROW_ELEMENTS), ROW_ELEMENTS), np.float32)
-    rows.reshape(-1)[: len(values)], rows.reshape(-1)[len(values) :] = values, 0
-    return rows
+    rows = get_scratch("rows", round_up(len(values), ROW_ELEMENTS), np.float32)
+    rows[: len(values)], rows[len(values) :] = values, 0
+    return rows.reshape(-1, ROW_ELEMENTS)
 
 
 def encode_delta(total: NDArray[np.int32], mean_step: float) -> bytes:

@@ -16,6 +16,7 @@ from fedvault.formats.spec import AdapterSpec
 
 # The largest power of two that a float32 represents.
 MAX_SCALE_EXPONENT = 127
+_GROUP_ELEMENTS = 2**20
 
 
 class Piece(NamedTuple):
@@ -26,18 +27,30 @@ class Piece(NamedTuple):
     is_truncated: bool
 
 
-class SliceLayout:
-    """The elements of each slice of a task's models and masked updates, and the tensor boundaries in them."""
+class SliceRanges:
+    """The elements of each slice of a task's models and masked updates."""
 
-    def __init__(self, spec: AdapterSpec) -> None:
-        self._tensor_ends = sorted(set(accumulate(math.prod(tensor.shape) for tensor in spec.tensors)))
-        shape = PayloadShape(0, spec.element_count, 4)
+    def __init__(self, element_count: int) -> None:
+        shape = PayloadShape(0, element_count, 4)
         self.element_count, self.slice_count = shape.element_count, shape.slice_count
         self._slice_elements = shape.slice_elements
 
     def locate_elements(self, index: int) -> slice:
         start = index * self._slice_elements
         return slice(start, min(start + self._slice_elements, self.element_count))
+
+    def group_indexes(self) -> list[range]:
+        """Return the slices in groups that are worth one thread's projection."""
+        size = max(_GROUP_ELEMENTS // self._slice_elements, 1)
+        return [range(self.slice_count)[start : start + size] for start in range(0, self.slice_count, size)]
+
+
+class SliceLayout(SliceRanges):
+    """The slices, and the tensor boundaries in them."""
+
+    def __init__(self, spec: AdapterSpec) -> None:
+        super().__init__(spec.element_count)
+        self._tensor_ends = sorted(set(accumulate(math.prod(tensor.shape) for tensor in spec.tensors)))
 
     def list_pieces(self, index: int, parent: NDArray[np.float32]) -> list[Piece]:
         """`parent` has the elements of the slice. Neighbors with equal scales and rounding form one Piece."""

@@ -1,12 +1,11 @@
 """A trainer's masking of its update, and the reverse. Neither holds more than a few slices of its own."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from functools import partial
 
 import numpy as np
-from blake3 import blake3
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -20,6 +19,7 @@ from fedvault.masking.inspection import MapFunction
 from fedvault.masking.projection import add_projections, is_within_limit, project_slices
 from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.scales import Piece, SliceLayout
+from fedvault.masking.scratch import get_scratch
 from fedvault.masking.seeds import (
     compute_challenge,
     derive_salt,
@@ -30,8 +30,6 @@ from fedvault.masking.seeds import (
 )
 from fedvault.masking.streams import Words, add_masks
 from fedvault.shards.fingerprints import combine_slice_hashes, hash_slice
-
-_SLICES_PER_TASK = 10
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,13 +47,42 @@ def get_words(payload: Buffer, element_count: int) -> Words:
     return np.frombuffer(payload, "<u4", element_count, len(payload) - 4 * element_count)
 
 
-def _compute_delta(update: Elements, parent: Elements, pieces: Iterable[Piece]) -> NDArray[np.float64]:
-    with np.errstate(all="ignore"):
-        delta: NDArray[np.float64] = np.subtract(update, parent, dtype=np.float64)
-        for piece in pieces:
-            if piece.scale != 1:
-                delta[piece.elements] /= piece.scale
-    return delta
+class _Delta:
+    """An update's scaled difference from its parent. The arrays are the thread's scratch arrays."""
+
+    def __init__(self, layout: SliceLayout, update: Elements, parent: NDArray[np.float32]) -> None:
+        self._layout, self._update, self._parent = layout, update, parent
+        self._pieces: dict[int, list[Piece]] = {}
+
+    def _compute_values(self, index: int) -> NDArray[np.float64]:
+        elements = self._layout.locate_elements(index)
+        parent = self._parent[elements]
+        if index not in self._pieces:
+            self._pieces[index] = self._layout.list_pieces(index, parent)
+        values = get_scratch("delta", len(parent), np.float64)
+        with np.errstate(all="ignore"):
+            np.subtract(self._update[elements], parent, values, dtype=np.float64)
+            for piece in self._pieces[index]:
+                if piece.scale != 1:
+                    values[piece.elements] /= piece.scale
+        return values
+
+    def sum_squares(self, index: int) -> float:
+        values = self._compute_values(index)
+        with np.errstate(all="ignore"):
+            return float(np.square(values, values).sum())
+
+    def quantize_slice(self, multiplier: float, index: int) -> Words:
+        values = self._compute_values(index)
+        with np.errstate(under="ignore"):
+            values *= multiplier
+        for piece in self._pieces[index]:
+            if not piece.is_truncated:
+                np.rint(values[piece.elements], values[piece.elements])
+        words = get_scratch("words", len(values), np.int32)
+        # The cast rounds toward zero.
+        np.copyto(words, values, "unsafe")
+        return words.view(np.uint32)
 
 
 def mask_update(
@@ -75,61 +102,42 @@ def mask_update(
     Equal arguments give equal results. Raise InvalidInputError for a non-finite update or another secret.
     """
     header, indexes = build_masked_header(layout.element_count), range(layout.slice_count)
-    shape, ranges = (
-        PayloadShape(len(header), layout.element_count, 4),
-        [*map(layout.locate_elements, indexes)],
-    )
+    shape, delta = PayloadShape(len(header), layout.element_count, 4), _Delta(layout, update, parent)
     output[: len(header)], words = header, get_words(output, layout.element_count)
-    pieces = [layout.list_pieces(index, parent[ranges[index]]) for index in indexes]
-
-    def compute_delta(index: int) -> NDArray[np.float64]:
-        return _compute_delta(update[ranges[index]], parent[ranges[index]], pieces[index])
-
-    norm = round_norm(
-        math.sqrt(math.fsum(map_function(lambda i: float(np.square(compute_delta(i)).sum()), indexes)))
-    )
+    norm = round_norm(math.sqrt(math.fsum(map_function(delta.sum_squares, indexes))))
     clip_factor = parameters.select_clip_factor(member, norm)
-    multiplier = parameters.compute_multiplier(member, clip_factor)
+    quantize_slice = partial(delta.quantize_slice, parameters.compute_multiplier(member, clip_factor))
 
-    def quantize_slice(index: int) -> Words:
-        values = compute_delta(index) * multiplier
-        for piece in pieces[index]:
-            (np.trunc if piece.is_truncated else np.rint)(values[piece.elements], values[piece.elements])
-        return values.astype(np.int32).view(np.uint32)
+    def get_slice(index: int) -> Words:
+        return words[layout.locate_elements(index)]
 
-    words_hash = blake3(
-        b"".join(map_function(lambda i: blake3(quantize_slice(i).view(np.uint8).data).digest(), indexes))
-    )
-    salt = derive_salt(secret, parameters.context, words_hash.digest())
-    seeds = derive_seeds(parameters, member, secret, salt)
-    masks = list_masks(parameters, member, seeds)
+    def write_slice(index: int) -> bytes:
+        get_slice(index)[:] = quantize_slice(index)
+        return hash_slice([get_slice(index).view(np.uint8).data])
 
     def mask_slice(index: int) -> bytes:
-        add_masks(block := quantize_slice(index), ranges[index].start, masks)
-        words[ranges[index]] = block
+        add_masks(get_slice(index), index, masks)
         return hash_slice(get_parts(output, shape.locate_slice(index)))
 
-    slice_hashes = list(map_function(mask_slice, indexes))
-    fingerprint, limit = (
-        combine_slice_hashes(shape, slice_hashes),
-        parameters.compute_limit(member, norm, clip_factor),
-    )
-
-    def project(challenge: bytes, get_slice: Callable[[int], Any]) -> bytes:
-        groups = [indexes[start : start + _SLICES_PER_TASK] for start in indexes[::_SLICES_PER_TASK]]
-        return add_projections(
-            map_function(
-                lambda group: project_slices(challenge, ((ranges[i].start, get_slice(i)) for i in group)),
-                groups,
+    def project_words(read_slice: Callable[[int], Words]) -> bytes:
+        def project_group(group: range) -> bytes:
+            return project_slices(
+                challenge, ((layout.locate_elements(i).start, read_slice(i)) for i in group)
             )
-        )
 
+        return add_projections(map_function(project_group, layout.group_indexes()))
+
+    salt = derive_salt(secret, parameters.context, hash_slice(map_function(write_slice, indexes)))
+    seeds = derive_seeds(parameters, member, secret, salt)
+    masks, limit = list_masks(parameters, member, seeds), parameters.compute_limit(member, norm, clip_factor)
+    slice_hashes = list(map_function(mask_slice, indexes))
+    fingerprint = combine_slice_hashes(shape, slice_hashes)
     for attempt in range(MAX_ATTEMPT + 1):
         fields = (hash_seeds(seeds),), attempt, bytes(PROJECTION_BYTES), adapter_fingerprint
         masking = Masking(parameters.context, norm, clip_factor, salt, *fields)
         challenge = compute_challenge(member, fingerprint, masking)
-        if is_within_limit(project(challenge, quantize_slice), limit):
-            masking = replace(masking, projection=project(challenge, lambda index: words[ranges[index]]))
+        if is_within_limit(project_words(quantize_slice), limit):
+            masking = replace(masking, projection=project_words(get_slice))
             return MaskedUpdate(fingerprint, slice_hashes, masking, seeds)
     raise AssertionError(f"no attempt has a projection within limit={limit}")
 
@@ -150,7 +158,7 @@ def open_update(
     )
     for index in range(layout.slice_count):
         elements = layout.locate_elements(index)
-        add_masks(block := words[elements].copy(), elements.start, masks)
+        add_masks(block := words[elements].copy(), index, masks)
         delta = block.view(np.int32) / parameters.compute_multiplier(member, 1.0)
         for piece in layout.list_pieces(index, parent[elements]):
             delta[piece.elements] *= piece.scale

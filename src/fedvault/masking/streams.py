@@ -4,27 +4,29 @@ from collections.abc import Sequence
 from typing import TypeAlias
 
 import numpy as np
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from numpy.typing import NDArray
 
+from fedvault.formats.blobs import MAX_SLICE_SEGMENTS, SEGMENT_ELEMENTS
+from fedvault.masking.scratch import get_scratch
 from fedvault.masking.seeds import Mask
 
-# Part of the format. Counters start at 2, so GCM yields the same bytes as CTR.
-BYTES_PER_NONCE = 1 << 21
-FIRST_COUNTER = 2
+_NONCE_BYTES = 12
+_TAG_WORDS = 4
+# Reading these pages touches only the kernel's zero page.
+_ZEROS = memoryview(bytes(4 * MAX_SLICE_SEGMENTS * SEGMENT_ELEMENTS))
 
 Words: TypeAlias = NDArray[np.uint32]
 
 
-def add_masks(words: Words, start: int, masks: Sequence[Mask]) -> None:
-    """Add each mask to `words`, the range of a payload's words from index `start`, a multiple of 4."""
-    offset = 0
-    while offset < len(words):
-        nonce_index, byte_offset = divmod(4 * (start + offset), BYTES_PER_NONCE)
-        block = words[offset:][: (BYTES_PER_NONCE - byte_offset) // 4]
-        counter = nonce_index.to_bytes(12) + (FIRST_COUNTER + byte_offset // 16).to_bytes(4)
-        zeros = bytes(block.nbytes)
-        for seed, sign in masks:
-            stream = Cipher(algorithms.AES(seed), modes.CTR(counter)).encryptor().update(zeros)
-            (np.add if sign > 0 else np.subtract)(block, np.frombuffer(stream, "<u4"), block)
-        offset += len(block)
+def add_masks(words: Words, index: int, masks: Sequence[Mask]) -> None:
+    """Add each mask to `words`, which are those of the slice `index`.
+
+    A seed's stream is the AES-GCM ciphertext of zeros, with `index` as the nonce. OpenSSL computes that twice
+    as fast as the equal bytes of AES-CTR, for which it has no vector code.
+    """
+    buffer = get_scratch("stream", len(words) + _TAG_WORDS, np.uint32)
+    nonce, zeros, output = index.to_bytes(_NONCE_BYTES), _ZEROS[: words.nbytes], buffer.view(np.uint8).data
+    for seed, sign in masks:
+        AESGCM(seed).encrypt_into(nonce, zeros, None, output)
+        (np.add if sign > 0 else np.subtract)(words, buffer[: len(words)], words)

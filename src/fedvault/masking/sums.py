@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from fedvault.masking.deltas import apply_delta, encode_delta
 from fedvault.masking.scales import SliceLayout
+from fedvault.masking.scratch import get_scratch
 from fedvault.masking.seeds import Mask
 from fedvault.masking.streams import Words, add_masks
 
@@ -23,10 +24,11 @@ class UnmaskedSlice:
 
 def sum_squares(values: NDArray[np.int32]) -> int:
     """Return the exact sum for fewer than 2**32 values."""
-    squares = np.square(values, dtype=np.int64)
-    # On a little-endian host, the columns are the low and the high halves.
-    halves = squares.view(np.uint32).reshape(-1, 2)
-    return int(halves[:, 0].sum(dtype=np.uint64)) + (int(halves[:, 1].sum(dtype=np.uint64)) << 32)
+    squares = get_scratch("squares", len(values), np.int64)
+    squares[:] = values
+    wrapped_sum = int(np.square(squares, squares).view(np.uint64).sum())
+    high_sum = int(np.right_shift(squares, 32, squares).sum()) << 32
+    return high_sum + (wrapped_sum - high_sum) % 2**64
 
 
 def unmask_slice(
@@ -42,8 +44,9 @@ def unmask_slice(
     The result belongs to a model only if the square sums of all slices add up to at most the square of
     `MaskParameters.compute_sum_limit`.
     """
-    total, elements = masked_sum.copy(), np.empty_like(parent)
-    add_masks(total, layout.locate_elements(index).start, masks)
+    total, elements = get_scratch("words", len(parent), np.uint32), np.empty_like(parent)
+    total[:] = masked_sum
+    add_masks(total, index, masks)
     delta = encode_delta(total.view(np.int32), mean_step)
     apply_delta(layout, index, parent, delta, elements)
     return UnmaskedSlice(elements, delta, sum_squares(total.view(np.int32)))
