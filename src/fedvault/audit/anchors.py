@@ -1,11 +1,11 @@
 """The canonical form of an anchor in an export: every epoch proof once, and no surplus signature."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from fedvault.audit.checks import Check, CheckError, run_check
-from fedvault.formats.blocks import Anchor, CommitProof, EpochProof, Header
+from fedvault.formats.blocks import Anchor, CommitProof, EpochProof, Header, RecordProof
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.statements import ValidatorSignatures
 from fedvault.formats.thresholds import compute_quorum
@@ -35,6 +35,26 @@ def create_canonical_anchor(
         epochs.append(EpochProof(epoch_parent, keys))
     # A header that the anchor already proves does not get a second, different proof.
     return Anchor(tuple(epochs), epoch_parent if header == epoch_parent.header else _trim_votes(commit, keys))
+
+
+def trim_later_records(
+    genesis: Genesis, epoch_proofs: Sequence[EpochProof], anchor: Anchor, proofs: Iterable[RecordProof]
+) -> tuple[RecordProof, ...]:
+    """Return `proofs`, each with only the epoch proofs that follow those of `anchor` and its predecessors."""
+    trimmed, epoch_count = [], len(anchor.epochs)
+    for proof in proofs:
+        own = create_canonical_anchor(genesis, epoch_proofs, proof.anchor.commit)
+        trimmed.append(replace(proof, anchor=replace(own, epochs=own.epochs[epoch_count:])))
+        epoch_count = len(own.epochs)
+    return tuple(trimmed)
+
+
+def verify_later_records(genesis: Genesis, anchor: Anchor, proofs: Sequence[RecordProof]) -> None:
+    """Raise IntegrityError unless the result of `trim_later_records` proves its records committed."""
+    verifier = Verifier(genesis)
+    for proof in proofs:
+        verifier.advance_epochs(anchor.epochs)
+        verifier.verify_record(proof)
 
 
 def list_upgrades(genesis: Genesis, epoch_proofs: Sequence[EpochProof]) -> list[Header]:

@@ -74,17 +74,19 @@ class BundleProof(Struct, frozen=True):
 
     `history_path` leads from the last block to `anchor`, which has every epoch proof since genesis.
 
-    The blocks of kind "rounds" end with the end of a round of `task`. Those of kind "ledger" run from genesis
-    to the anchor, and the bundle has no payloads.
+    The blocks of kind "rounds" end with the end of a round of `task`. So do those of kind "proof", which has
+    no payloads, but the auditors' results in `audit_proofs`, in the form of `Retractions.model_proofs`. Those
+    of kind "ledger" run from genesis to the anchor, and the bundle has no payloads.
     """
 
     consortium_id: Digest
-    kind: Literal["rounds", "ledger"]
+    kind: Literal["rounds", "proof", "ledger"]
     opening: Opening
     history_path: MerklePath
     anchor: Anchor
     retractions: Retractions | None = None
     task: TaskName = DEFAULT_TASK
+    audit_proofs: tuple[RecordProof, ...] = ()
 
 
 class RecordFile(Struct, frozen=True):
@@ -106,8 +108,10 @@ def encode_canonical(value: object) -> bytes:
         index = value.__struct_fields__.index("retractions")
         if retractions:
             fields[index] = retractions.get_canonical_fields()
-        is_default = getattr(value, "task", DEFAULT_TASK) == DEFAULT_TASK
-        value = fields[: index + bool(retractions)] if is_default else fields
+        if not getattr(value, "audit_proofs", ()):
+            is_default = getattr(value, "task", DEFAULT_TASK) == DEFAULT_TASK
+            del fields[index + (bool(retractions) if is_default else 2) :]
+        value = fields
     return encode(value)
 
 

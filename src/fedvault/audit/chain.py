@@ -17,10 +17,15 @@ from fedvault.formats.config import Config
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.governance import ApprovalRecord, EditRecord, ProposalRecord
 from fedvault.formats.key_records import KeyGenerationRecord
-from fedvault.formats.records import get_record_kind, get_record_round, get_record_subject
+from fedvault.formats.masking import Masking
+from fedvault.formats.records import Record, get_record_kind, get_record_round, get_record_subject
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.round_records import (
+    DecisionRecord,
     ExclusionRecord,
+    FailureReason,
+    FailureRecord,
+    MaskedModelRecord,
     ModelRecord,
     RevocationRecord,
     TimedCloseRecord,
@@ -31,8 +36,29 @@ from fedvault.formats.statements import Manifest
 from fedvault.ledger import proofs
 from fedvault.ledger.chain import put_opening_rows
 from fedvault.ledger.executor import Snapshot, execute_block
-from fedvault.ledger.heads import create_head
+from fedvault.ledger.heads import Head, create_head
 from fedvault.ledger.tables import PartialTables, Table, Tables, build_key
+from fedvault.masking.rounds import MaskParameters
+
+
+@dataclass(frozen=True, slots=True)
+class MaskedEnd:
+    """What the audit of a masked round needs from its records. `maskings` has every certified update.
+
+    `config`, `absent_aggregators` and `overdue_count` define the committees at the round's end. A round that
+    a FailureRecord ended has `failure` and `failed_decision`.
+    """
+
+    parameters: MaskParameters
+    maskings: Mapping[str, Masking]
+    config: Config
+    absent_aggregators: tuple[str, ...]
+    overdue_count: int
+    decision_signers: Sequence[str]
+    model_signers: Sequence[str]
+    seeds: bytes
+    failure: FailureReason | None
+    failed_decision: Manifest | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,10 +79,21 @@ class EndedRound:
     withheld_members: frozenset[str] = frozenset()
     events: Sequence[EventReport] = ()
     is_ended_by_exclusion: bool = False
+    masked: MaskedEnd | None = None
+
+    @property
+    def decision(self) -> Manifest | None:
+        """What the aggregators decided, unless a record cancelled the round."""
+        return self.manifest or (self.masked.failed_decision if self.masked else None)
 
     @property
     def has_erased_input(self) -> bool:
-        return bool(self.manifest and any(item.member in self.erasures for item in self.manifest.inputs))
+        return bool(self.decision and any(item.member in self.erasures for item in self.decision.inputs))
+
+    @property
+    def is_recomputable(self) -> bool:
+        """Whether the round has a model that its parent and its inputs still determine."""
+        return bool(self.state.parent and self.manifest and self.manifest.model and not self.has_erased_input)
 
 
 def create_genesis_opening(genesis: Genesis) -> Opening:
@@ -111,6 +148,8 @@ class ChainReplay:
         self._store_writes(tables)
         self._closed_at: float | None = None
         self._references: dict[str, str] = {}
+        self._maskings: dict[str, Masking] = {}
+        self._decision: DecisionRecord | None = None
 
     def close(self) -> None:
         self._database.close()
@@ -143,6 +182,25 @@ class ChainReplay:
                 subject = [] if round_id is None else [f"round {round_id}"]
                 yield EventReport(index, kind, member, [*subject, *describe_record(record)])
 
+    def _create_masked_end(self, before: Head, last: Record) -> MaskedEnd | None:
+        """`before` precedes the block with `last`, the record that ended the round."""
+        if (masked_round := before.state.masked_round) is None:
+            return None
+        attestations = last.attested.attestations if isinstance(last, ModelRecord) else ()
+        failure = last.reason if isinstance(last, FailureRecord) else None
+        return MaskedEnd(
+            MaskParameters.from_round(self._genesis, before.round_config, masked_round),
+            self._maskings,
+            before.config,
+            before.state.absent_aggregators,
+            before.state.overdue_count,
+            [item.member for item in (self._decision.signatures if self._decision else attestations)],
+            [item.member for item in attestations],
+            last.seeds if isinstance(last, MaskedModelRecord) else b"",
+            failure,
+            self._decision.decision if failure and self._decision else None,
+        )
+
     def apply_block(self, block: Block) -> EndedRound | None:
         """Execute the next block, and return the task's round that it ends, if any."""
         parent, tables = self.head, self._tables_type(self._read_value)
@@ -154,7 +212,12 @@ class ChainReplay:
             if isinstance(record, TimedCloseRecord) and record.task == self._task:
                 self._closed_at = record.time_ms / 1000
             elif isinstance(record, UpdateRecord) and get_record_round(record)[0] == self._task:
-                self._references[record.signed.statement.member] = get_reference(record)
+                statement = record.signed.statement
+                self._references[statement.member] = get_reference(record)
+                if statement.masking:
+                    self._maskings[statement.member] = statement.masking
+            elif isinstance(record, DecisionRecord) and record.decision.task == self._task:
+                self._decision = record
         before = parent.state.current_rounds.get(self._task)
         after = self.head.state.current_rounds.get(self._task)
         if before is None or (after and after.number == before.number):
@@ -170,7 +233,8 @@ class ChainReplay:
             for entry in ended.updates
         }
         definition = self._genesis.get_definition(config)
-        sizes = (definition.update_length, definition.update_shape)
+        masked = self._create_masked_end(parent.for_task(self._task), last)
+        sizes = (definition.masked_shape,) if masked else (definition.update_length, definition.update_shape)
         mismatched = (
             member for member, entry in blobs.items() if entry and entry.blob.header.size not in sizes
         )
@@ -182,8 +246,9 @@ class ChainReplay:
             self._closed_at,
             self._references,
             is_ended_by_exclusion=isinstance(last, ExclusionRecord),
+            masked=masked,
         )
-        self._closed_at, self._references = None, {}
+        self._closed_at, self._references, self._maskings, self._decision = None, {}, {}, None
         return result
 
 
@@ -248,6 +313,6 @@ def verify_chain(
         head = replay.head
     if head.header != last:
         raise CheckError(Check.INCLUSION, "the blocks changed during the verification")
-    if proof.kind == "rounds" and ended is None:
+    if proof.kind != "ledger" and ended is None:
         raise CheckError(Check.RULES, f"the last block, at height {last.height}, does not end a round")
     return head

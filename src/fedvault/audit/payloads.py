@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from types import TracebackType
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 
 import numpy as np
 from blake3 import blake3
@@ -27,11 +27,15 @@ from fedvault.audit.bundle import open_regular_file
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import get_parts
 from fedvault.formats.config import Config
+from fedvault.formats.definitions import Definition
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.genesis import Genesis
 from fedvault.runtime.host_resources import count_usable_cores
 from fedvault.runtime.worker_processes import initialize_worker
 from fedvault.shards.fingerprints import combine_slice_hashes, hash_slice
+
+A = TypeVar("A")
+T = TypeVar("T")
 
 RANGE_ELEMENTS = 4 * kernels.SEGMENT_ELEMENTS
 MAX_WORKER_COUNT = 8
@@ -191,12 +195,17 @@ def _merge_slices(file: PayloadFile, parts: Sequence[FileResult]) -> FileResult:
     )
 
 
-def _get_worker_count(requested_count: int | None) -> int:
+def get_worker_count(requested_count: int | None) -> int:
     return requested_count or min(count_usable_cores(), MAX_WORKER_COUNT)
 
 
+def get_stored_length(definition: Definition, config: Config) -> int:
+    """Return the length of a certified update."""
+    return definition.masked_shape.length if config.is_masked else definition.update_length
+
+
 def compute_round_bytes(genesis: Genesis, config: Config) -> int:
-    return genesis.get_definition(config).update_length * len(config.trainers)
+    return get_stored_length(genesis.get_definition(config), config) * len(config.trainers)
 
 
 class _ProcessPool(ProcessPoolExecutor):
@@ -229,7 +238,7 @@ def start_processes(
     round_bytes: int | None, worker_count: int | None, initializer: Callable[[], None]
 ) -> ProcessPoolExecutor | None:
     """Return None for one worker, if rounds of `round_bytes` are small, and if the host has no semaphores."""
-    worker_count = _get_worker_count(worker_count)
+    worker_count = get_worker_count(worker_count)
     if worker_count == 1 or (round_bytes is not None and round_bytes < MIN_PARALLEL_BYTES):
         return None
     # A fork saves every worker its imports, but is safe only on Linux and without other threads.
@@ -253,7 +262,8 @@ class Workers:
 
     def __init__(self, round_bytes: int, worker_count: int | None = None) -> None:
         self._processes = start_processes(round_bytes, worker_count, initialize_worker)
-        self._threads = ThreadPoolExecutor(_get_worker_count(worker_count))
+        self._threads = ThreadPoolExecutor(get_worker_count(worker_count))
+        self.process_count = get_worker_count(worker_count) if self._processes else 1
 
     def __enter__(self) -> Self:
         return self
@@ -269,17 +279,18 @@ class Workers:
         """Return a function that waits for the result of `hash_version_1_file`."""
         return self._threads.submit(hash_version_1_file, payload).result
 
+    def map_tasks(self, function: Callable[[A], T], arguments: Iterable[A]) -> list[T]:
+        """`function` must be picklable."""
+        try:
+            return list((self._processes.map if self._processes else map)(function, arguments))
+        except BrokenExecutor as error:
+            raise create_lost_worker_error() from error
+
     def run_computation(self, computation: Computation) -> tuple[list[FileResult], bytes]:
         """Return a result for each of `computation.files`, and the model's version 2 fingerprint."""
         shape = computation.parent.layout.shape
-        indexes = range(shape.slice_count)
-        try:
-            if self._processes:
-                slices = self._processes.map(partial(_compute_slice_in_worker, computation), indexes)
-            else:
-                slices = map(partial(compute_slice, computation, buffers=[]), indexes)
-            results, model_hashes = zip(*slices, strict=True)
-        except BrokenExecutor as error:
-            raise create_lost_worker_error() from error
+        function = _compute_slice_in_worker if self._processes else partial(compute_slice, buffers=[])
+        slices = self.map_tasks(partial(function, computation), range(shape.slice_count))
+        results, model_hashes = zip(*slices, strict=True)
         merged = map(_merge_slices, computation.files, zip(*results, strict=True))
         return list(merged), combine_slice_hashes(shape, model_hashes)

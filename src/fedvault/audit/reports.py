@@ -4,11 +4,17 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
-from fedvault.formats.audits import Dispute
+from fedvault.formats.audits import AuditResult, Dispute
 from fedvault.formats.blocks import Anchor
+from fedvault.formats.config import Privacy
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.round_records import FailureReason
 from fedvault.ledger.ancestry import Ancestry
+
+RoundOutcome: TypeAlias = Literal[
+    "initial_model", "model", "certified_model", "no_model", "failed", "cancelled", "erased_input"
+]
 
 
 class AnchorReport(msgspec.Struct, frozen=True):
@@ -29,7 +35,8 @@ class AnchorReport(msgspec.Struct, frozen=True):
 class InputReport(msgspec.Struct, frozen=True):
     """The report on one input of a model.
 
-    `norm` is None if an erasure withholds the update. `reference` is the sender's own text.
+    `norm` is the sender's claim in a masked round, and otherwise None if the update was not read. `reference`
+    is the sender's own text.
     """
 
     member: str
@@ -81,19 +88,31 @@ class EventReport(msgspec.Struct, frozen=True):
     details: list[str]
 
 
+class AuditReport(msgspec.Struct, frozen=True):
+    """An auditor's committed result for a round, whose model has `fingerprint`. `detail` is its own text."""
+
+    auditor: str
+    result: AuditResult
+    detail: str
+    fingerprint: str | None
+    ledger_index: int
+
+
 class RoundReport(msgspec.Struct, frozen=True):
     """The result of the audit of one round.
 
     `fingerprint` is that of the certified model, or None if the round has no model.
 
-    The model has been recomputed unless `outcome` is "erased_input". `events` committed during the round.
+    The model has been recomputed unless `outcome` is "erased_input" or "certified_model". Only a proof has
+    the latter, and `audits`. A "failed" round has a `failure`, which rests on the first committee's
+    signatures. `events` committed during the round.
     `ancestry` is None without a model, and in an export of release 0.1. With `is_model_unreadable`, a replay
     could not read the stored model, and compared the recomputed one with the certified fingerprint. With
     `is_ended_by_exclusion`, the aggregators cancelled the round by excluding an input after its decision.
     """
 
     round: int
-    outcome: Literal["initial_model", "model", "no_model", "cancelled", "erased_input"]
+    outcome: RoundOutcome
     fingerprint: str | None
     parent: str | None
     parent_round: int | None
@@ -108,6 +127,9 @@ class RoundReport(msgspec.Struct, frozen=True):
     ancestry: Ancestry | None = None
     is_model_unreadable: bool = False
     is_ended_by_exclusion: bool = False
+    privacy: Privacy = "plaintext"
+    failure: FailureReason | None = None
+    audits: list[AuditReport] = msgspec.field(default_factory=list)
 
     @property
     def has_unverified_exclusion(self) -> bool:
@@ -119,9 +141,9 @@ class RoundsReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
 
     `round` and `fingerprint` are those of the last of `rounds`. A mismatch raises CheckError instead.
 
-    `matches` is None if an erasure kept a model from being recomputed, or an exclusion rests only on the
-    aggregators' signatures. `warnings` has each reason not to rely on the models although no check failed,
-    including what is unknown.
+    `matches` is None with `is_proof_only`, if an erasure kept a model from being recomputed, or if an
+    exclusion or a failure rests only on the aggregators' signatures. `warnings` has each reason not to rely
+    on the models although no check failed, including what is unknown.
     """
 
     task: str
@@ -131,6 +153,7 @@ class RoundsReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", 
     warnings: list[str]
     rounds: list[RoundReport]
     anchor: AnchorReport
+    is_proof_only: bool = False
 
 
 class LedgerReport(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind", tag="ledger"):

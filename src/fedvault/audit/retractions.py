@@ -7,7 +7,7 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from fedvault.audit.anchors import compute_anchor_version
+from fedvault.audit.anchors import compute_anchor_version, verify_later_records
 from fedvault.audit.bundle import BundleProof, Retractions
 from fedvault.audit.chain import EndedRound
 from fedvault.audit.checks import Check, CheckError, run_check
@@ -24,10 +24,11 @@ from fedvault.ledger.ancestry import (
     iterate_revoked_inputs,
     trace_ancestry,
 )
-from fedvault.ledger.proofs import Verifier, verify_state
+from fedvault.ledger.proofs import verify_state
 from fedvault.ledger.retractions import find_revoked_index, is_revocation_final, verify_revocations
 
 REVOCATION_WARNING = "an update was revoked"
+PROOF_ONLY_WARNING = "nothing was recomputed, as the export has no tensors"
 
 AncestryGetter: TypeAlias = Callable[[RoundId], Ancestry | None]
 
@@ -64,11 +65,9 @@ def _verify_model_proofs(
     genesis: Genesis, anchor: Anchor, retractions: Retractions, manifests: dict[RoundId, Manifest | None]
 ) -> AncestryGetter:
     """A revoked update without a proof is reported too, so an omission hides none of the same task."""
-    verifier, decided_entries = Verifier(genesis), list(retractions.revocations)
+    verify_later_records(genesis, anchor, retractions.model_proofs)
+    decided_entries = list(retractions.revocations)
     first_rounds, origins = dict[bytes, RoundId](), dict[str, RoundId]()
-    for proof in retractions.model_proofs:
-        verifier.advance_epochs(anchor.epochs)
-        verifier.verify_record(proof)
     for proof in sorted(retractions.model_proofs, key=lambda item: item.ledger_index):
         if not isinstance(proof.record, ModelRecord):
             raise CheckError(Check.RETRACTIONS, f"record {proof.ledger_index} is not a model record")
@@ -150,6 +149,8 @@ def _iterate_round_warnings(report: RoundReport) -> Iterator[str]:
         yield "an update that was excluded as unreadable is readable"
     if any(item.status == "attested" for item in report.excluded):
         yield "an exclusion rests only on the aggregators' signatures"
+    if report.failure:
+        yield "a round's failure rests only on the aggregators' signatures"
     if report.is_model_unreadable:
         yield "a stored model is unreadable"
 
@@ -165,14 +166,17 @@ def create_rounds_report(
         reports = list(_add_retractions(reports, rounds, retractions, get_ancestry))
     warnings = list_warnings(retractions, (item.ancestry for item in reports))
     warnings += (warning for item in reports for warning in _iterate_round_warnings(item))
+    is_proof_only = proof.kind == "proof"
+    is_partial = any(
+        item.outcome in ("erased_input", "failed") or item.has_unverified_exclusion for item in reports
+    )
     return RoundsReport(
         task=proof.task,
         round=reports[-1].round,
         fingerprint=reports[-1].fingerprint,
-        matches=None
-        if any(item.outcome == "erased_input" or item.has_unverified_exclusion for item in reports)
-        else True,
-        warnings=list(dict.fromkeys(warnings)),
+        matches=None if is_proof_only or is_partial else True,
+        warnings=[PROOF_ONLY_WARNING] * is_proof_only + list(dict.fromkeys(warnings)),
         rounds=reports,
         anchor=describe_anchor(genesis, proof.anchor, retractions is not None),
+        is_proof_only=is_proof_only,
     )

@@ -12,6 +12,7 @@ from statistics import median
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fedvault.adapters.payload import Array
 from fedvault.aggregation.rules import CLIP_BOUND_RATIO, compute_bounds
@@ -32,7 +33,7 @@ class InputScore(msgspec.Struct, frozen=True):
     `norm_ratio` is `norm` over the norm that the others predict for a member of its size, and `norm_growth`
     is `norm` over its sender's norm in the previous round, if known. `agreement` is the cosine with the sum
     of the others' directions. `score` combines a high ratio or growth with a low agreement, each in robust
-    standard deviations from the round's median.
+    standard deviations from the round's median. A masked round has only declared norms, and no agreement.
     """
 
     round: int
@@ -41,19 +42,21 @@ class InputScore(msgspec.Struct, frozen=True):
     norm: float
     norm_ratio: float
     norm_growth: float | None
-    agreement: float
-    median_agreement: float
+    agreement: float | None
+    median_agreement: float | None
 
 
 class SuspectsReport(msgspec.Struct, frozen=True):
     """The inputs of a range of rounds by decreasing score, divided at MIN_SUSPECT_SCORE.
 
-    `skipped_rounds` have a model, but an erased input or too few changed ones.
+    `skipped_rounds` have a model, but an erased input or too few changed ones. The scores of
+    `masked_rounds` rest only on norms.
     """
 
     suspects: list[InputScore]
     others: list[InputScore]
     skipped_rounds: list[int]
+    masked_rounds: list[int]
 
 
 @lru_cache(maxsize=1)
@@ -95,12 +98,13 @@ def _compute_ratio_excesses(ratios: Sequence[float | None]) -> list[float]:
 
 def score_inputs(
     round_number: int,
-    changes: Mapping[str, tuple[float, Array]],
+    changes: Mapping[str, tuple[float, Array | None]],
     sizes: Sequence[int],
     previous: Sequence[InputScore] = (),
 ) -> list[InputScore]:
     """Score the changed inputs, unless too few are. `changes` is by member, and in the order of `sizes`.
 
+    A masked update has no sketch.
     `previous` is the result for the round before. Unequal members differ more from each other than from that.
     """
     sizes_by_member = {
@@ -113,21 +117,28 @@ def score_inputs(
     ratios = [CLIP_BOUND_RATIO * norm / bound for norm, bound in zip(norms, bounds, strict=True)]
     earlier = {item.member: item.norm for item in previous}
     growths = [changes[name][0] / earlier[name] if name in earlier else None for name in sizes_by_member]
+    norm_scores = map(max, _compute_ratio_excesses(ratios), _compute_ratio_excesses(growths))
+    norm_rows = zip(sizes_by_member, norm_scores, norms, ratios, growths, strict=True)
+    scores = [InputScore(round_number, *row, None, None) for row in norm_rows]
+    if any(sketch is None for sketch in sketches):
+        return scores
     # Each input has the same length in the sum, so a long or heavy one cannot make the others disagree.
     total = sum(map(_normalize_vector, sketches))
     agreements = [float(own @ _normalize_vector(total - own)) for own in map(_normalize_vector, sketches)]
-    scores = map(
-        math.hypot,
-        map(max, _compute_ratio_excesses(ratios), _compute_ratio_excesses(growths)),
-        _compute_excesses([-value for value in agreements], MIN_AGREEMENT_SPREAD),
-    )
-    medians = [median(agreements)] * len(agreements)
-    rows = zip(sizes_by_member, scores, norms, ratios, growths, agreements, medians, strict=True)
-    return [InputScore(round_number, *row) for row in rows]
+    excesses = _compute_excesses([-value for value in agreements], MIN_AGREEMENT_SPREAD)
+    return [
+        replace(
+            item, score=math.hypot(item.score, excess), agreement=value, median_agreement=median(agreements)
+        )
+        for item, excess, value in zip(scores, excesses, agreements, strict=True)
+    ]
 
 
-def rank_inputs(rounds: Mapping[int, Sequence[InputScore]]) -> SuspectsReport:
+def rank_inputs(
+    rounds: Mapping[int, Sequence[InputScore]], masked_rounds: Sequence[int] = ()
+) -> SuspectsReport:
     """`rounds` has the result of `score_inputs` for each round."""
     inputs = sorted(chain.from_iterable(rounds.values()), key=lambda item: -item.score)
     count = sum(item.score >= MIN_SUSPECT_SCORE for item in inputs)
-    return SuspectsReport(inputs[:count], inputs[count:], [number for number in rounds if not rounds[number]])
+    skipped_rounds = [number for number in rounds if not rounds[number]]
+    return SuspectsReport(inputs[:count], inputs[count:], skipped_rounds, list(masked_rounds))

@@ -8,13 +8,15 @@ from pathlib import Path
 
 from fedvault.audit import bundle
 from fedvault.audit.anchors import compute_anchor_version, verify_trust_root
+from fedvault.audit.audit_proofs import add_audits
+from fedvault.audit.bundle_measurer import BundleMeasurer
 from fedvault.audit.chain import EndedRound, verify_chain
 from fedvault.audit.checks import Check, CheckError
 from fedvault.audit.payloads import Workers, compute_round_bytes
 from fedvault.audit.records import verify_record_file
 from fedvault.audit.reports import EventReport, LedgerReport, Report, RoundsReport, describe_anchor
 from fedvault.audit.retractions import create_rounds_report
-from fedvault.audit.rounds import BundleMeasurer, list_payloads, verify_round
+from fedvault.audit.rounds import describe_round, list_payloads, verify_round
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blocks import Block, EpochProof
 from fedvault.formats.genesis import Genesis
@@ -88,9 +90,16 @@ def _verify_rounds(
         rounds = [_include_exported_updates(directory, ended) for ended in rounds]
     fingerprints = {fingerprint for ended in rounds for fingerprint in list_payloads(ended).values()}
     bundle.verify_file_list(directory, fingerprints)
-    with Workers(compute_round_bytes(genesis, rounds[0].config), worker_count) as workers:
+    with Workers(compute_round_bytes(genesis, rounds[-1].config), worker_count) as workers:
         measurer = BundleMeasurer(genesis.get_definition(rounds[0].config), directory, workers)
         reports = [verify_round(genesis, ended, measurer.measure_updates) for ended in rounds]
+    return create_rounds_report(genesis, proof, rounds, reports)
+
+
+def _verify_proof(directory: Path, genesis: Genesis, proof: bundle.BundleProof) -> RoundsReport:
+    rounds = derive_rounds(directory, genesis, proof)
+    bundle.verify_file_list(directory, ())
+    reports = add_audits(genesis, proof, [describe_round(ended, None) for ended in rounds])
     return create_rounds_report(genesis, proof, rounds, reports)
 
 
@@ -128,6 +137,10 @@ def verify_export(
         return verify_record_file(path, genesis, trusted_epochs)
     proof = bundle.read_versioned_file(path / bundle.PROOF_FILE_NAME, bundle.BUNDLE_MAGIC, bundle.BundleProof)
     verify_trust_root(genesis, proof.consortium_id, proof.anchor, trusted_epochs)
+    if proof.kind == "proof":
+        return _verify_proof(path, genesis, proof)
+    if proof.audit_proofs:
+        raise CheckError(Check.FORMAT, f"an export of kind {proof.kind!r} has `audit_proofs`, expected none")
     if proof.kind == "ledger":
         return _verify_ledger(path, genesis, proof)
     return _verify_rounds(path, genesis, proof, worker_count)

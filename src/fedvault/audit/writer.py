@@ -1,7 +1,7 @@
 """Writing of exports. Each is private to its owner, and appears whole or not at all."""
 
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
@@ -32,8 +32,9 @@ Verify it with a genesis file that you obtained separately:
 This README is the only file that the verification ignores.
 """
 _PAYLOAD_TABLE_HEADER = """
-The payloads are plaintext and confidential. The name of each is its certified fingerprint, which
-`fedvault fingerprint FILE` prints, or `b3sum FILE` if release 0.1 certified it.
+The payloads are confidential, and plaintext unless the table says masked. The name of each is its
+certified fingerprint, which `fedvault fingerprint FILE` prints, or `b3sum FILE` if
+release 0.1 certified it.
 
 | Round | Content | File |
 | --- | --- | --- |
@@ -90,12 +91,18 @@ def write_payload(directory: Path, fingerprint: bytes, payload: Buffer) -> None:
     write_file(path, payload, mode=FILE_MODE)
 
 
-def write_readme(directory: Path, payloads: Mapping[tuple[int, str], bytes]) -> None:
+def write_readme(
+    directory: Path, payloads: Mapping[tuple[int, str], bytes], masked_rounds: Container[int] = ()
+) -> None:
     """`payloads` maps (round, member) to a fingerprint."""
+
+    def describe_content(round_number: int, member: str) -> str:
+        prefix = "masked " * (round_number in masked_rounds)
+        return "model" if member == MODEL_MEMBER else f"{prefix}update of `{member}`"
+
     rows = [
-        f"| {round_number} | {'model' if member == MODEL_MEMBER else f'update of `{member}`'} "
-        f"| {bundle.get_payload_name(fingerprint)} |\n"
-        for (round_number, member), fingerprint in payloads.items()
+        f"| {key[0]} | {describe_content(*key)} | {bundle.get_payload_name(fingerprint)} |\n"
+        for key, fingerprint in payloads.items()
     ]
     text = _README_TEXT + (_PAYLOAD_TABLE_HEADER + "".join(rows) if rows else "")
     write_file(directory / bundle.README_FILE_NAME, text.encode(), mode=FILE_MODE)

@@ -1,5 +1,6 @@
 """The readable form of audit reports."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import groupby
 
@@ -45,16 +46,46 @@ def _format_ancestry(ancestry: Ancestry | None) -> Iterator[str]:
         yield from (f"  Warning: {warning}" for warning in ancestry.list_warnings())
 
 
-def _format_round(report: RoundReport, task: str) -> Iterator[str]:
+def _format_retractions(report: RoundReport) -> Iterator[str]:
+    """A proposal also erases the inputs that would reveal another, so its reason belongs to no one member."""
+    erasures_by_index = defaultdict(list)
+    for erasure in report.erased:
+        erasures_by_index[erasure.ledger_index].append(erasure)
+    erased = {(item.member, item.ledger_index) for item in report.erased}
+    for revocation in report.revoked:
+        if (revocation.member, revocation.ledger_index) in erased:
+            continue
+        effect = (
+            "before the close, so left out" if revocation.before_close else "after the close, so not left out"
+        )
+        yield f"  Revoked {revocation.member}: at ledger index {revocation.ledger_index}, {effect}"
+        if revocation.reason:
+            yield f"    Reason: {quote_text(revocation.reason)}"
+    for index, erasures in erasures_by_index.items():
+        yield f"  Erased {', '.join(item.member for item in erasures)}: at ledger index {index}"
+        reason = quote_text(erasures[0].reason)
+        if len(erasures) == 1:
+            yield f"    Reason: {reason}"
+        else:
+            yield f"    The proposal's reason: {reason}"
+            yield "    It may not concern each one: an erasure includes inputs that would reveal another."
+        unverified = dict.fromkeys(text for item in erasures for text in item.unverified)
+        yield f"    No longer verifiable: {', '.join(unverified) or 'nothing'}"
+
+
+def _format_round(report: RoundReport, task: str, is_proof_only: bool) -> Iterator[str]:
     origin = "the genesis file" if task == DEFAULT_TASK else "the proposal that created the task"
     cause = (
         "the exclusion of an input after the decision"
         if report.is_ended_by_exclusion
         else "a proposal, a node's change or the upgrade"
     )
+    inputs = f"{len(report.inputs)} {'masked ' * (report.privacy == 'masked')}inputs"
     summary = {
         "initial_model": f"the model matches {origin}",
-        "model": f"the {report.rule} of {len(report.inputs)} inputs reproduces the certified model",
+        "model": f"the {report.rule} of {inputs} reproduces the certified model",
+        "certified_model": f"a quorum certified a model of {inputs}; it was not recomputed",
+        "failed": f"no model, as the first committee reported {report.failure}, which is not verified",
         "no_model": f"no model, as {len(report.inputs)} usable inputs are too few",
         "erased_input": "the model cannot be recomputed, as an input is erased",
         "cancelled": f"no model, as {cause} ended the round",
@@ -77,24 +108,22 @@ def _format_round(report: RoundReport, task: str) -> Iterator[str]:
             )
             for item in report.inputs
         ]
-        for line in format_table(["member", "weight", "norm", "clip factor", "fingerprint"], rows):
+        norm_title = "declared norm" if report.privacy == "masked" else "norm"
+        for line in format_table(["member", "weight", norm_title, "clip factor", "fingerprint"], rows):
             yield f"  {line}"
     for item in report.inputs:
         if item.reference:
             yield f"  Reference of {item.member}: {quote_text(item.reference)}"
     for exclusion in report.excluded:
         yield f"  Excluded {exclusion.member}: {exclusion.reason} ({_EXCLUSION_REMARKS[exclusion.status]})"
-    for revocation in report.revoked:
-        effect = (
-            "before the close, so left out" if revocation.before_close else "after the close, so not left out"
-        )
-        yield f"  Revoked {revocation.member}: at ledger index {revocation.ledger_index}, {effect}"
-        if revocation.reason:
-            yield f"    Reason: {quote_text(revocation.reason)}"
-    for erasure in report.erased:
-        yield f"  Erased {erasure.member}: at ledger index {erasure.ledger_index}"
-        yield f"    Reason: {quote_text(erasure.reason)}"
-        yield f"    No longer verifiable: {', '.join(erasure.unverified) or 'nothing'}"
+    yield from _format_retractions(report)
+    for audit in report.audits:
+        model = f"model {audit.fingerprint}" if audit.fingerprint else "no model"
+        yield f"  Audit by {audit.auditor}: {audit.result}, {model}, at ledger index {audit.ledger_index}"
+        if audit.detail:
+            yield f"    Detail: {quote_text(audit.detail)}"
+    if is_proof_only and not report.audits:
+        yield "  The export has no auditor's result for this round."
     if report.is_model_unreadable:
         yield "  The stored model is unreadable. `audit export` writes the recomputed one."
     yield from _format_ancestry(report.ancestry)
@@ -146,6 +175,8 @@ def _format_conclusion(report: RoundsReport | RecordReport) -> Iterator[str]:
         if numbers
     )
     verdict = f"{remarks}The other checks passed" if remarks else "All checks passed"
+    if isinstance(report, RoundsReport) and report.is_proof_only:
+        verdict = "The signatures and the ledger's rules hold"
     yield f"{verdict}, but {' and '.join(report.warnings)}." if report.warnings else f"{verdict}."
 
 
@@ -155,7 +186,7 @@ def format_report(report: Report) -> Iterator[str]:
             if report.task != DEFAULT_TASK:
                 yield f"Task {report.task}"
             for item in report.rounds:
-                yield from _format_round(item, report.task)
+                yield from _format_round(item, report.task, report.is_proof_only)
         case LedgerReport():
             yield from _format_ledger(report)
         case RecordReport():
@@ -196,6 +227,11 @@ def format_suspects(report: SuspectsReport) -> Iterator[str]:
         )
     if report.skipped_rounds:
         yield f"Round(s) {_format_ranges(report.skipped_rounds)} have an erased input, or too few to compare."
+    if report.masked_rounds:
+        yield (
+            f"Round(s) {_format_ranges(report.masked_rounds)} are masked. Their scores rest only on the "
+            "declared norms, and miss a poisoned update of normal length."
+        )
     yield "A high score can come from unusual data, and a careful attack can have a low one."
 
 

@@ -42,7 +42,8 @@ def export_rounds(
     written: set[bytes] = set()
     measurer = LiveMeasurer(cluster, readers)
     with writer.stage_bundle(output_directory) as directory:
-        for ended in write_round_ledger(cluster, directory, first_round, last_round)[1]:
+        rounds = write_round_ledger(cluster, directory, first_round, last_round)[1]
+        for ended in rounds:
             fingerprints = list_payloads(ended)
             keys = {value: key for key, value in fingerprints.items() if value not in written}
             write_payload = partial(_write_payload, directory, fingerprints)
@@ -55,8 +56,15 @@ def export_rounds(
             payloads |= fingerprints
             written.update(keys)
             erased += ended.erasures.values()
-        writer.write_readme(directory, payloads)
+        writer.write_readme(directory, payloads, {item.state.number for item in rounds if item.masked})
     return erased
+
+
+def export_proof(cluster: LiveCluster, first_round: int, last_round: int, output_directory: Path) -> None:
+    """Write the blocks of a range of ended rounds and the auditors' results, without any tensor."""
+    with writer.stage_bundle(output_directory) as directory:
+        write_round_ledger(cluster, directory, first_round, last_round, is_proof_only=True)
+        writer.write_readme(directory, {})
 
 
 def export_ledger(cluster: LiveCluster, output_directory: Path) -> int:

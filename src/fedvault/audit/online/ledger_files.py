@@ -7,11 +7,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedvault.audit import bundle, writer
-from fedvault.audit.anchors import compute_anchor_version, create_canonical_anchor
+from fedvault.audit.anchors import compute_anchor_version, create_canonical_anchor, trim_later_records
 from fedvault.audit.chain import EndedRound
 from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.verify import derive_rounds
 from fedvault.client import ledger_reads
+from fedvault.client.audit_results import list_audits
 from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
@@ -81,16 +82,25 @@ def _fetch_model_proofs(
         cluster.run(ledger.open_task())
         return ledger
 
-    (task, end_round), proofs, epoch_count = split_round_id(round_id), [], len(anchor.epochs)
+    (task, end_round), proofs = split_round_id(round_id), []
     head = cluster.run(open_task(task).wait_for_head(anchor.commit.header.height))
     for task, number in _list_proof_rounds(cluster, head, retractions, end_round):
         proof = cluster.run(fetch_round_end(open_task(task), number))
         if isinstance(proof.record, ModelRecord):
-            epoch_proofs = cluster.ledger.verifier.epoch_proofs
-            own = create_canonical_anchor(cluster.genesis, epoch_proofs, proof.anchor.commit)
-            proofs.append(replace(proof, anchor=replace(own, epochs=own.epochs[epoch_count:])))
-            epoch_count = len(own.epochs)
-    return tuple(proofs)
+            proofs.append(proof)
+    return trim_later_records(cluster.genesis, cluster.ledger.verifier.epoch_proofs, anchor, proofs)
+
+
+def _fetch_audit_proofs(cluster: LiveCluster, anchor: Anchor, rounds: range) -> tuple[RecordProof, ...]:
+    """Return each auditor's latest result for each of `rounds`, unless that follows `anchor`."""
+    ledger, header = cluster.ledger, anchor.commit.header
+    head = cluster.run(ledger.wait_for_head(header.height))
+    indexes = sorted(
+        item.ledger_index for item in cluster.run(list_audits(ledger, head, ledger.task, rounds))
+    )
+    end_index = header.first_index + header.record_count
+    proofs = [cluster.run(ledger.get_record(index)) for index in indexes if index < end_index]
+    return trim_later_records(cluster.genesis, ledger.verifier.epoch_proofs, anchor, proofs)
 
 
 def fetch_anchor(
@@ -124,7 +134,7 @@ def write_blocks(cluster: LiveCluster, directory: Path, first_height: int, last_
 
 
 def write_round_ledger(
-    cluster: LiveCluster, directory: Path, first_round: int, last_round: int
+    cluster: LiveCluster, directory: Path, first_round: int, last_round: int, *, is_proof_only: bool = False
 ) -> tuple[bundle.BundleProof, list[EndedRound]]:
     if last_round < first_round:
         raise InvalidInputError(f"last_round={last_round} is before first_round={first_round}")
@@ -141,6 +151,9 @@ def write_round_ledger(
         raise IntegrityError(f"the validators name no block for round {first_round}")
     anchoring = fetch_anchor(cluster, last, cluster.ledger.get_round_id(first_round))
     proof = bundle.BundleProof(genesis.consortium_id, "rounds", opening, *anchoring, head.state.task)
+    if is_proof_only:
+        audit_proofs = _fetch_audit_proofs(cluster, proof.anchor, range(first_round, last_round + 1))
+        proof = replace(proof, kind="proof", audit_proofs=audit_proofs)
     writer.write_proof(directory, proof)
     rounds = derive_rounds(directory, genesis, proof)
     if (rounds[0].state.number, rounds[-1].state.number) != (first_round, last_round):

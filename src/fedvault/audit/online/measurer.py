@@ -4,10 +4,10 @@ Under the means, each reader adds an update to shared integer sums and discards 
 with the number of inputs. The trimmed mean needs all inputs at once, and keeps them in shared memory.
 """
 
-import fcntl
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,13 +15,16 @@ from fedvault.adapters.payload import PayloadLayout, allocate_buffer
 from fedvault.aggregation import kernels
 from fedvault.aggregation.outcome import Assessment, get_multiplier
 from fedvault.aggregation.rules import compute_divisor
-from fedvault.audit.chain import EndedRound
+from fedvault.audit import masked_rounds
+from fedvault.audit.chain import EndedRound, MaskedEnd
 from fedvault.audit.online.ledger_files import fetch_rounds
 from fedvault.audit.online.live import LiveCluster
+from fedvault.audit.online.masked_sums import MaskedConsumer, unmask_sum
 from fedvault.audit.online.readers import Readers, read_payload
 from fedvault.audit.online.shared_arrays import (
     SharedArray,
     create_shared_array,
+    lock_offset,
     map_array,
     map_elements,
     write_array,
@@ -45,7 +48,7 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.statements import Manifest
 from fedvault.runtime.host_resources import read_memory_limit
 from fedvault.shards.errors import InvalidBlobError
-from fedvault.shards.fingerprints import compute_fingerprint
+from fedvault.shards.fingerprints import combine_slice_hashes, compute_fingerprint, hash_slices
 
 MAX_MEMORY_FRACTION = 0.5
 LOCKED_RANGE_ELEMENTS = 4 * RANGE_ELEMENTS
@@ -78,10 +81,9 @@ class _UpdateConsumer:
         with open(self.sums.path, "r+b") as file:
             for start in range(0, len(sums), LOCKED_RANGE_ELEMENTS):
                 part = slice(start, start + LOCKED_RANGE_ELEMENTS)
-                fcntl.lockf(file, fcntl.LOCK_EX, 1, start)
                 terms = [(update[part], self.multipliers[member])]
-                measurements += kernels.accumulate_updates(sums[part], parent[part], terms)
-                fcntl.lockf(file, fcntl.LOCK_UN, 1, start)
+                with lock_offset(file, start):
+                    measurements += kernels.accumulate_updates(sums[part], parent[part], terms)
         return Assessment(*kernels.merge_measurements(measurements))
 
 
@@ -100,8 +102,12 @@ def _finalize_mean(
     return payload
 
 
-def _is_recomputable(ended: EndedRound) -> bool:
-    return bool(ended.state.parent and ended.manifest and ended.manifest.model and not ended.has_erased_input)
+class _RoundResult(NamedTuple):
+    """The assessment of each update that the audit reads, and the model if it is recomputable."""
+
+    assessments: dict[str, Assessment]
+    model: memoryview | None = None
+    square_sum: int = 0
 
 
 class LiveMeasurer:
@@ -146,7 +152,7 @@ class LiveMeasurer:
         unreadable_rounds: list[EndedRound] = []
         while (payload := self._find_model(round_number)) is None:
             (ended,) = fetch_rounds(self._cluster, round_number, round_number)[1]
-            if not _is_recomputable(ended):
+            if not ended.is_recomputable:
                 payload = self._read_payload((round_number, MODEL_MEMBER), retries=self._readers.retries)
                 break
             assert ended.manifest and ended.state.parent
@@ -155,7 +161,7 @@ class LiveMeasurer:
             unreadable_rounds.append(ended)
             round_number = ended.state.parent.round_number
         for ended in reversed(unreadable_rounds):
-            payload = self._recompute_round(ended, payload)[1]
+            payload = self._recompute_round(ended, payload).model
             if payload is None or not self._adopt_model(ended, payload):
                 raise IntegrityError(
                     f"the model of round {ended.state.number} is unreadable, and its inputs give another one"
@@ -201,13 +207,38 @@ class LiveMeasurer:
             )
             return memoryview(model.path.read_bytes())
 
-    def _recompute_round(
-        self, ended: EndedRound, parent_payload: memoryview
-    ) -> tuple[dict[str, Assessment], memoryview | None]:
-        """Return the assessment of each update that the audit reads, and the model if it is recomputable."""
+    def _recompute_masked_round(
+        self, ended: EndedRound, masked: MaskedEnd, parent: memoryview
+    ) -> _RoundResult:
+        assert ended.decision and ended.state.parent
+        self._verify_model(ended.state.parent.round_number, parent)
+        shape, unmasking = (
+            self._definition.masked_shape,
+            masked_rounds.create_unmasking(self._definition, ended, masked),
+        )
+        inputs = {item.member for item in ended.decision.inputs if unmasking}
+        keys = [key for key in list_payloads(ended) if key[1] != MODEL_MEMBER]
+        with create_shared_array(4 * shape.element_count) as sums:
+            consume = MaskedConsumer(shape, masked_rounds.map_challenges(ended, masked), inputs, sums)
+            assessments = {
+                member: masked_rounds.assess_projection(masked.maskings[member], projection)
+                for (_, member), projection in self._readers.read_payloads(
+                    self._cluster, keys, consume
+                ).items()
+            }
+            if unmasking is None:
+                return _RoundResult(assessments)
+            model, square_sum = unmask_sum(
+                unmasking, self._model_layout, parent, sums, self._readers.worker_count
+            )
+        return _RoundResult(assessments, model, square_sum)
+
+    def _recompute_round(self, ended: EndedRound, parent_payload: memoryview) -> _RoundResult:
+        if ended.masked:
+            return self._recompute_masked_round(ended, ended.masked, parent_payload)
         assert ended.manifest and ended.state.parent
         manifest, layout, model = ended.manifest, self._model_layout, None
-        inputs = manifest.inputs if _is_recomputable(ended) else ()
+        inputs = manifest.inputs if ended.is_recomputable else ()
         with ExitStack() as stack:
             parent = stack.enter_context(self.share_model(ended.state.parent.round_number, parent_payload))
             sums = stack.enter_context(create_shared_array(8 * layout.element_count))
@@ -225,18 +256,28 @@ class LiveMeasurer:
                 model = self._compute_trimmed_mean(parent, copies)
             elif inputs:
                 model = _finalize_mean(layout, parent, sums, compute_divisor(unclipped.values()))
-        return {member: assessment for (_, member), assessment in results.items()}, model
+        return _RoundResult({member: assessment for (_, member), assessment in results.items()}, model)
 
     def measure_updates(self, ended: EndedRound, manifest: Manifest) -> Recomputation:
         number, parent, shape = ended.state.number, ended.state.parent, self._model_layout.shape
-        assessments, model = (
-            self._recompute_round(ended, self.read_model(parent.round_number)) if parent else ({}, None)
+        assessments, model, square_sum = (
+            self._recompute_round(ended, self.read_model(parent.round_number)) if parent else _RoundResult({})
         )
         if manifest.model is None:
             return Recomputation(assessments, b"", b"")
-        recomputed = compute_fingerprint(model, shape) if model else b""
+        model_hashes = hash_slices(shape, model) if model else []
+        recomputed = combine_slice_hashes(shape, model_hashes) if model else b""
         if stored := self._find_model(number) if model else self.read_model(number):
             self._verify_model(number, stored)
-            return Recomputation(assessments, recomputed, compute_fingerprint(stored, shape))
+            stored_hashes = hash_slices(shape, stored)
+            return Recomputation(
+                assessments,
+                recomputed,
+                combine_slice_hashes(shape, stored_hashes),
+                square_sum=square_sum,
+                differing_slices=masked_rounds.list_differing_slices(model_hashes, stored_hashes),
+            )
         certified = recomputed if model and self._adopt_model(ended, model) else b""
-        return Recomputation(assessments, recomputed, certified, is_model_unreadable=True)
+        return Recomputation(
+            assessments, recomputed, certified, is_model_unreadable=True, square_sum=square_sum
+        )

@@ -16,7 +16,12 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from fedvault.audit.online.live import LiveCluster
-from fedvault.audit.payloads import compute_round_bytes, create_lost_worker_error, start_processes
+from fedvault.audit.payloads import (
+    compute_round_bytes,
+    create_lost_worker_error,
+    get_stored_length,
+    start_processes,
+)
 from fedvault.audit.rounds import PayloadKey
 from fedvault.client import blob_reads
 from fedvault.client.api import Client
@@ -123,9 +128,8 @@ class Readers:
         """
         results: dict[PayloadKey, T] = {}
         if self._processes is None:
-            window_size = min(
-                MAX_CONCURRENT_READ_BYTES // cluster.session.definition.update_length, MAX_CONCURRENT_READS
-            )
+            length = get_stored_length(cluster.session.definition, cluster.ledger.head.config)
+            window_size = min(MAX_CONCURRENT_READ_BYTES // length, MAX_CONCURRENT_READS)
             reads = (partial(read_payload, cluster.session, key, self.retries) for key in keys)
             with closing(cluster.run_ahead(reads, max(window_size, 1))) as payloads:
                 for key, payload in payloads:

@@ -1,5 +1,6 @@
 """Memory that an audit shares with its workers, and that no file system holds."""
 
+import fcntl
 import mmap
 import os
 import secrets
@@ -8,6 +9,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import lru_cache
 from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
 
@@ -42,6 +44,16 @@ def map_array(shared: SharedArray, dtype: str) -> Array:
 def map_elements(shared: SharedArray, layout: PayloadLayout) -> Array:
     """Return the elements of the float32 payload in `shared`."""
     return map_array(shared, "<f4")[-layout.element_count :]
+
+
+@contextmanager
+def lock_offset(file: BinaryIO, offset: int) -> Iterator[None]:
+    """Exclude the other processes from the range of the shared `file` that `offset` identifies."""
+    fcntl.lockf(file, fcntl.LOCK_EX, 1, offset)
+    try:
+        yield
+    finally:
+        fcntl.lockf(file, fcntl.LOCK_UN, 1, offset)
 
 
 def write_array(shared: SharedArray, payload: memoryview) -> None:

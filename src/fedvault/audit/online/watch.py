@@ -70,6 +70,9 @@ def assess_report(report: RoundReport) -> Finding:
         return Finding("incomplete", READABLE_EXCLUSION_PREFIX + ", ".join(readable), bool(unread))
     if unread:
         return Finding("incomplete", f"cannot read the excluded update of {unread[0]!r}", needs_retry=True)
+    if report.failure:
+        # A failed round publishes no seed, because its sum may come from a lie.
+        return Finding("incomplete", f"the decision is correct, but no replay can verify {report.failure}")
     for erasure in report.erased:
         if erasure.unverified:
             return Finding("incomplete", f"the update of {erasure.member!r} is erased")

@@ -191,15 +191,22 @@ def disputes(task: str | None, home: Path, timeout: float) -> None:
 @_last_round_option
 @period_options
 @_output_directory_option
+@click.option(
+    "--proof-only", is_flag=True, help="Only manifests, signatures and the auditors' results, and no tensors."
+)
 @_workers_option
 @_live_options
-def export(output: Path, **options: Any) -> None:
-    """Write a bundle of rounds. It has the members' updates in plaintext."""
-    from fedvault.audit.online.export import export_rounds
+def export(output: Path, proof_only: bool, **options: Any) -> None:
+    """Write a bundle of rounds. It has the models, and the updates, which only a masked task hides."""
+    from fedvault.audit.online.export import export_proof, export_rounds
     from fedvault.formats.round_ids import split_round_id
 
+    if proof_only:
+        options["workers"] = 1
     with _open_rounds("Exporting", **options) as (cluster, readers, round_number, last_round):
-        erasures = export_rounds(cluster, readers, round_number, last_round, output)
+        if proof_only:
+            export_proof(cluster, round_number, last_round, output)
+        erasures = [] if proof_only else export_rounds(cluster, readers, round_number, last_round, output)
     subject = (
         f"round {last_round}" if last_round == round_number else f"rounds {round_number} to {last_round}"
     )
@@ -215,7 +222,7 @@ def export(output: Path, **options: Any) -> None:
     ]
     remarks = (
         f"It lacks the update of {item.member} in round {item.round_id}, "
-        f"erased at ledger index {item.ledger_index}: {item.reason!r}"
+        f"erased at ledger index {item.ledger_index} by a proposal with the reason {item.reason!r}"
         for item in erasures
     )
     print_result(
@@ -340,7 +347,7 @@ def verify(export_path: Path, genesis: Path, trusted_epoch: Path | None, workers
 @_workers_option
 @_live_options
 def suspects(**options: Any) -> None:
-    """Look for a poisoned update: rank the inputs by their norm and their agreement with the others."""
+    """Look for a poisoned update: rank the inputs by their norm and, unless masked, their direction."""
     import msgspec
 
     from fedvault.audit.online.suspects import find_suspects
