@@ -24,8 +24,28 @@ from fedvault.ledger.transition import Transition
 
 
 def get_auditor_keys(config: Config) -> dict[str, bytes]:
-    """Return the client key of each active auditor. A member could confirm its own aggregator's lie."""
-    return {item.name: item.client_key for item in config.auditors if item.state == "active"}
+    """Return the client key of each active auditor, and of the participant that is the task's `replayer`.
+
+    No other member counts, because it could confirm its own aggregator's lie.
+    """
+    keys = {item.name: item.client_key for item in config.auditors if item.state == "active"}
+    if replayer := config.trainers.get(config.rounds.replayer or ""):
+        keys[replayer.name] = replayer.client_key
+    return keys
+
+
+def _get_signer_key(transition: Transition, audit: Audit) -> bytes:
+    """Only the history has a finished task's replayer, so a replay without it accepts any member's key."""
+    config = transition.config
+    if member := config.active_members.get(audit.member) if config.version > 3 else None:
+        if not transition.has_history:
+            return member.client_key
+        config, round_config = transition.get_task(audit.task)[1], transition.find_round_config(audit.round_id)
+        if audit.member in get_auditor_keys(config) and round_config and not round_config.is_masked:
+            raise RefusedError(f"round {audit.round_id} is not masked, so only an auditor signs its result")
+    if (key := get_auditor_keys(config).get(audit.member)) is None:
+        raise RefusedError(f"{audit.member!r} is not an active auditor")
+    return key
 
 
 def _get_subject(auditor: str, result: AuditResult) -> str:
@@ -101,9 +121,7 @@ def _advance_audited_round(transition: Transition, audit: Audit) -> None:
 
 def apply_audit(transition: Transition, record: AuditRecord) -> None:
     audit = record.audit
-    if (key := get_auditor_keys(transition.config).get(audit.member)) is None:
-        raise RefusedError(f"{audit.member!r} is not an active auditor")
-    transition.check_signature([key], Tag.AUDIT, audit, record.signature)
+    transition.check_signature([_get_signer_key(transition, audit)], Tag.AUDIT, audit, record.signature)
     if (byte_count := len(audit.detail.encode())) > MAX_DETAIL_BYTES:
         raise InvalidInputError(f"the detail has {byte_count} bytes, expected at most {MAX_DETAIL_BYTES}")
     ended = transition.find_round(audit.round_id)
@@ -129,7 +147,9 @@ def close_abandoned_disputes(transition: Transition, task: str, restored_round: 
 
 def dismiss_dispute(transition: Transition, dismissed: Dispute) -> None:
     """A dispute stays if an active auditor has extended it beyond what the approvers saw."""
-    is_active = dismissed.auditor in get_auditor_keys(transition.config)
+    config = transition.config
+    # Only the history has a finished task's replayer, so any active member counts.
+    is_active = dismissed.auditor in get_auditor_keys(config) or dismissed.auditor in config.active_members
 
     def is_dismissed(item: Dispute) -> bool:
         is_extended = item.first_round < dismissed.first_round or item.last_round > dismissed.last_round
@@ -169,7 +189,7 @@ def check_confirmed(transition: Transition, round_id: RoundId) -> None:
         raise RefusedError(f"model {round_id} is not confirmed: {disputes[0].describe()}", "conflict")
     if not any(
         has_result(name, "confirmed") and not has_result(name, "disputed")
-        for name in get_auditor_keys(transition.config)
+        for name in get_auditor_keys(transition.get_task(split_round_id(round_id)[0])[1])
     ):
         raise RefusedError(
             f"no active auditor has confirmed round {round_id} with `fedvault audit watch`", "not_found"

@@ -38,7 +38,8 @@ from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.state import State
 from fedvault.ledger.audits import get_auditor_keys, get_rollback_prefix, list_model_disputes
 from fedvault.ledger.retractions import find_rollback_index
-from fedvault.remote.ledger_client import Head
+from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.formats.masking import MaskedRound, MaskedRoundQuery
 from fedvault.runtime.tasks import wait_at_most
 
 T = TypeVar("T")
@@ -104,10 +105,30 @@ def _is_superseded(submitted: Record, committed: Record) -> bool:
     )
 
 
+def _create_signer_error(name: str) -> RefusedError:
+    return RefusedError(f"{name!r} is not an active auditor or a task's replayer, and only those sign results")
+
+
 def _get_own_key(session: Session, head: Head) -> bytes:
-    if (public_key := get_auditor_keys(head.config).get(session.home.name)) is None:
-        raise RefusedError(f"{session.home.name!r} is not an active auditor, and only those sign results")
+    """The ledger decides whether a member may sign for a task, which may have finished."""
+    name = session.home.name
+    member = head.config.active_members.get(name)
+    if (public_key := member.client_key if member else get_auditor_keys(head.config).get(name)) is None:
+        raise _create_signer_error(name)
     return public_key
+
+
+async def _find_first_masked_round(ledger: LedgerClient, head: Head, first_round: int) -> int:
+    """Return that number from `first_round` on, or the current round's. No plaintext round follows it."""
+    low, high = first_round, head.state.round.number
+    while low < high:
+        middle = (low + high) // 2
+        query = MaskedRoundQuery(build_round_id(head.state.task, middle))
+        if await ledger.run_query(query, MaskedRound | None, head):
+            high = middle
+        else:
+            low = middle + 1
+    return low
 
 
 async def sign_result(session: Session, task: str, round_number: int, finding: Finding) -> results.Audit:
@@ -131,7 +152,8 @@ async def sign_result(session: Session, task: str, round_number: int, finding: F
 class Watcher:
     """An auditor's loop that replays ended rounds and signs the results.
 
-    Audits `task`, or else every task, from `first_round` on. `client` selects the task `default`.
+    Audits `task`, or else every task, from `first_round` on. `client` selects the task `default`. A member
+    audits only the masked rounds of the tasks whose replayer it is.
     """
 
     def __init__(
@@ -163,16 +185,28 @@ class Watcher:
         _get_own_key(self._client.session, head)
         if head.state.record_count == self._listed_record_count:
             return
-        for task_head in await list_task_heads(self._ledger, head):
-            if self._task not in (None, task := task_head.state.task):
-                continue
+        name = self._client.home.name
+        task_heads = {
+            item.state.task: item
+            for item in await list_task_heads(self._ledger, head)
+            if self._task in (None, item.state.task) and name in get_auditor_keys(item.config)
+        }
+        if not task_heads:
+            raise _create_signer_error(name)
+        self._backlogs = {task: item for task, item in self._backlogs.items() if task in task_heads}
+        for task, task_head in task_heads.items():
             # A task that finished without a model 0 has nothing to audit.
             if task_head.state.is_finished and task_head.state.round.parent is None:
                 continue
             if task not in self._backlogs:
-                rounds = range(self._first_round, task_head.state.round.number)
+                first_round = self._first_round
+                if name in head.config.members_by_name:
+                    if not task_head.round_config.is_masked:
+                        continue
+                    first_round = await _find_first_masked_round(self._ledger, task_head, first_round)
+                rounds = range(first_round, task_head.state.round.number)
                 audits = await list_audits(self._ledger, head, task, rounds)
-                own = [item for item in audits if item.auditor == self._client.home.name]
+                own = [item for item in audits if item.auditor == name]
                 self._backlogs[task] = Backlog(
                     rounds.start, rounds.stop, {item.round_number: item.result for item in own}
                 )
