@@ -7,12 +7,13 @@ from fedvault.adapters.payload import PayloadLayout
 from fedvault.aggregation import kernels, rules
 from fedvault.aggregation.outcome import list_sizes
 from fedvault.audit import bundle, writer
-from fedvault.audit.anchors import create_canonical_anchor
+from fedvault.audit.anchors import create_canonical_anchor, trim_later_records
 from fedvault.audit.chain import create_genesis_opening
 from fedvault.audit.rounds import list_payloads
 from fedvault.audit.verify import derive_rounds
 from fedvault.formats.blobs import PayloadShape
 from fedvault.formats.blocks import CommitProof, QuorumCertificate
+from fedvault.formats.config import LEDGER_VERSION
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import GenesisFile
 from fedvault.formats.round_records import ExclusionRecord
@@ -69,9 +70,9 @@ class AuditedConsortium(Consortium):
     def commit(self, ledger, *records):
         """Validators build no block of an earlier version, so such a block skips their checks."""
         head = ledger.head
-        if head.config.version == 3:
+        if head.config.version == LEDGER_VERSION:
             return super().commit(ledger, *records)
-        for record in records:
+        for record in self.add_decisions(head, *records):
             head = build_unchecked_block(ledger, head, head.state.epoch, head.header.view + 1, record)
             ledger.commit(head, self.create_commit_proof(head.header))
         return head
@@ -240,6 +241,15 @@ class AuditedConsortium(Consortium):
             for fingerprint in payloads.values():
                 writer.write_payload(directory, fingerprint, self.payloads[fingerprint])
             writer.write_readme(directory, payloads)
+        return output_directory
+
+    def export_proof(self, output_directory, round_number, audit_indexes=()):
+        last_height = self.get_opening_state(round_number + 1).round.open_height
+        proof, blocks = self.create_proof("rounds", round_number, last_height)
+        records = [prover.create_record_proof(self.ledger, index, 0) for index in audit_indexes]
+        records = trim_later_records(self.genesis, self.ledger.verifier.epoch_proofs, proof.anchor, records)
+        with writer.stage_bundle(output_directory) as directory:
+            write_ledger_files(directory, replace(proof, kind="proof", audit_proofs=records), blocks)
         return output_directory
 
     def export_ledger(self, output_directory):

@@ -19,11 +19,16 @@ def detect_retracted_models(observation: Observation) -> Iterator[Finding]:
         name = f"the release {model.tag}" if model.tag else "the latest model"
         message = f"{name} of task {model.task} is model {model.round_number}: {'; '.join(warnings)}"
         subject = f"{model.task}/{model.tag}" if model.tag else model.task
-        is_new = any(item.ledger_index >= first_index for item in model.ancestry.revoked_inputs)
+        new_inputs = [item for item in model.ancestry.revoked_inputs if item.ledger_index >= first_index]
         if model.ancestry.rolled_back_index is not None:
             yield Condition.MODEL_RETRACTED.create_finding(subject, message, "Stop using this release")
-        elif is_new:
-            fix = f"See 'A poisoned update' in docs/governance.md, then run {ACKNOWLEDGE_COMMAND}"
+        elif new_inputs:
+            runbook = (
+                "'An update must be erased' in docs/audit.md"
+                if all(item.is_erased for item in new_inputs)
+                else "'A poisoned update' in docs/governance.md"
+            )
+            fix = f"See {runbook}, then run {ACKNOWLEDGE_COMMAND}"
             yield Condition.INPUT_REVOKED.create_finding(subject, message, fix)
         else:
             yield Condition.MODEL_RETRACTED.create_finding(

@@ -19,7 +19,7 @@ from fedvault.ledger.rounds import create_exclusion_claim
 from tests.support.bundles import AuditedConsortium, create_spec
 from tests.support.governance import commit_changes
 
-all_versions = pytest.mark.parametrize("version", [1, 2, 3])
+all_versions = pytest.mark.parametrize("version", [1, 2, 3, 4])
 
 
 def verify_round(consortium, tmp_path, round_number=1, worker_count=None):
@@ -156,7 +156,7 @@ def test_equal_updates_share_one_file(tmp_path):
     assert len(verify_round(consortium, tmp_path).rounds[0].inputs) == 4
 
 
-def create_closed_round(bad_reason=None, version=3):
+def create_closed_round(bad_reason=None, version=4):
     consortium = AuditedConsortium(version=version)
     bad_payload = b"too short" if bad_reason == "length" else None
     if bad_reason and not bad_payload:

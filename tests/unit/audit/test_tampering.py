@@ -44,7 +44,7 @@ def get_failed_check(path, consortium):
     return caught.value.check
 
 
-def assert_every_byte_matters(path, export_path, consortium, step=1):
+def assert_every_byte_matters(path, export_path, consortium, step=1, matches=True):
     original = path.read_bytes()
     with open(path, "r+b", buffering=0) as file:
         for offset in range(0, len(original), step):
@@ -55,7 +55,7 @@ def assert_every_byte_matters(path, export_path, consortium, step=1):
         path.write_bytes(data)
         get_failed_check(export_path, consortium)
     path.write_bytes(original)
-    assert verify_export(export_path, consortium.genesis).matches
+    assert verify_export(export_path, consortium.genesis).matches is matches
 
 
 @pytest.mark.parametrize("name", [bundle.PROOF_FILE_NAME, bundle.BLOCKS_FILE_NAME])

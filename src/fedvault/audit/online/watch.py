@@ -33,13 +33,14 @@ from fedvault.formats.audits import (
     AuditResult,
 )
 from fedvault.formats.encoding import Tag, shorten_text
+from fedvault.formats.masking import MaskedRound
 from fedvault.formats.records import Record
+from fedvault.formats.requests import MaskedRoundQuery
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.state import State
 from fedvault.ledger.audits import get_auditor_keys, get_rollback_prefix, list_model_disputes
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.ledger_client import Head, LedgerClient
-from fedvault.formats.masking import MaskedRound, MaskedRoundQuery
 from fedvault.runtime.tasks import wait_at_most
 
 T = TypeVar("T")
@@ -106,7 +107,9 @@ def _is_superseded(submitted: Record, committed: Record) -> bool:
 
 
 def _create_signer_error(name: str) -> RefusedError:
-    return RefusedError(f"{name!r} is not an active auditor or a task's replayer, and only those sign results")
+    return RefusedError(
+        f"{name!r} is not an active auditor or a task's replayer, and only those sign results"
+    )
 
 
 def _get_own_key(session: Session, head: Head) -> bytes:
