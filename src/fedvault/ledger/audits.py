@@ -40,7 +40,8 @@ def _get_signer_key(transition: Transition, audit: Audit) -> bytes:
     if member := config.active_members.get(audit.member) if config.version > 3 else None:
         if not transition.has_history:
             return member.client_key
-        config, round_config = transition.get_task(audit.task)[1], transition.find_round_config(audit.round_id)
+        config = transition.get_task(audit.task)[1]
+        round_config = transition.find_round_config(audit.round_id)
         if audit.member in get_auditor_keys(config) and round_config and not round_config.is_masked:
             raise RefusedError(f"round {audit.round_id} is not masked, so only an auditor signs its result")
     if (key := get_auditor_keys(config).get(audit.member)) is None:
