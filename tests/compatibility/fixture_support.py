@@ -32,6 +32,7 @@ CHANGED_TEXTS = {
     '"end the current[^"]*"(?!, "if the task has finished)': (
         r'\g<0>, "if the task has finished, this only becomes its final model"'
     ),
+    'min_weight_share = [0-9.]+(?=")': r"\g<0>, privacy = plaintext",
 }
 
 

@@ -16,6 +16,7 @@ from fedvault.formats.masking import MAX_NORM, MIN_NORM
 from fedvault.formats.plans import PlanEntries
 from fedvault.formats.round_ids import DEFAULT_TASK as DEFAULT_TASK
 from fedvault.formats.round_ids import TaskName
+from fedvault.formats.thresholds import compute_min_masked_updates
 
 Rule: TypeAlias = Literal["clipped_mean", "mean", "scaled_clipped_mean", "trimmed_mean"]
 Privacy: TypeAlias = Literal["masked", "plaintext"]
@@ -30,6 +31,7 @@ Declarer: TypeAlias = Literal["node", "validators"]
 Positive: TypeAlias = Annotated[int, Meta(ge=1, le=2**40)]
 Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Seconds: TypeAlias = Annotated[float, Meta(ge=0, le=10**9)]
+Bound: TypeAlias = Annotated[float, Meta(ge=MIN_NORM, le=MAX_NORM)]
 
 LEDGER_VERSION: Final = 4
 GROUP_KEY_VERSION: Final = 2
@@ -265,7 +267,7 @@ class RoundParameters(Document, frozen=True):
     key_rotation_rounds: Positive = DEFAULT_KEY_ROTATION_ROUNDS
     min_weight_share: Share = 0.0
     privacy: Privacy = "plaintext"
-    initial_bound: Annotated[float, Meta(ge=MIN_NORM, le=MAX_NORM)] | None = None
+    initial_bound: Bound | None = None
     replayer: Name | None = None
 
 
@@ -424,6 +426,11 @@ class Config(Document, frozen=True, dict=True):
         """The members, the auditors and then the neutral inspectors, in every state."""
         return [*self.members, *self.auditors, *(item for item in self.tasks.inspectors if item.is_neutral)]
 
+    @property
+    def key_owners(self) -> list[Organization]:
+        """`organizations`, and the entries of the inspectors that members and auditors run."""
+        return [*self.members, *self.auditors, *self.tasks.inspectors]
+
     @cached_property
     def members_by_name(self) -> dict[str, Member]:
         return {member.name: member for member in self.members}
@@ -500,6 +507,11 @@ class Config(Document, frozen=True, dict=True):
     @property
     def is_masked(self) -> bool:
         return self.rounds.privacy == "masked"
+
+    @property
+    def min_updates_floor(self) -> int:
+        """The lowest `min_updates` that the task may have."""
+        return compute_min_masked_updates(len(self.trainers)) if self.is_masked else 1
 
     @cached_property
     def active_inspectors(self) -> dict[str, Inspector]:

@@ -10,12 +10,15 @@ from fedvault.formats.config import (
     MAX_AGGREGATOR_MACHINES,
     Aggregator,
     Auditor,
+    Bound,
     Document,
     Endpoint,
     Group,
+    Inspector,
     Member,
     MemberRoles,
     Positive,
+    Privacy,
     Rule,
     Seconds,
     Share,
@@ -58,9 +61,9 @@ class SetKey(Document, frozen=True, tag="set_key"):
 
 
 class SetAddress(Document, frozen=True, tag="set_address"):
-    """An edit that moves one of a member's servers.
+    """An edit that moves one of an organization's servers.
 
-    `process` is "validator", "storage-N", "aggregator" or, for its machine N, "aggregator-N".
+    `process` is "validator", "storage-N", "inspector", "aggregator" or, for its machine N, "aggregator-N".
     """
 
     process: Name
@@ -110,6 +113,18 @@ class AddMember(Document, frozen=True, tag="add_member"):
 
 class AddAuditor(Document, frozen=True, tag="add_auditor"):
     auditor: Auditor
+
+
+class AddInspector(Document, frozen=True, tag="add_inspector"):
+    """A change that admits a neutral inspector, or appoints that of a member or an auditor."""
+
+    inspector: Inspector
+
+
+class RemoveInspector(Document, frozen=True, tag="remove_inspector"):
+    """A change that removes an inspector. For a neutral organization, that is final."""
+
+    name: Name
 
 
 class SetState(Document, frozen=True, tag="set_state"):
@@ -211,6 +226,18 @@ class SetPlan(Document, frozen=True, tag="set_plan"):
 class SetMinWeightShare(Document, frozen=True, tag="set_min_weight_share"):
     task: TaskName
     share: Share
+
+
+class SetPrivacy(Document, frozen=True, tag="set_privacy"):
+    """A change that masks a task from its next round on, or sets a parameter of its masked rounds.
+
+    A field that is not None replaces the same field of RoundParameters.
+    """
+
+    task: TaskName
+    privacy: Privacy | None = None
+    initial_bound: Bound | None = None
+    replayer: Name | None = None
 
 
 class SetWeight(Document, frozen=True, tag="set_weight"):
@@ -342,6 +369,26 @@ class ApproveAuditors(Document, frozen=True, tag="approve_auditors"):
     participants: Annotated[tuple[Name, ...], Meta(max_length=2 * MAX_MEMBER_COUNT)]
 
 
+class Investigate(Document, frozen=True, tag="investigate"):
+    """A change that lets `auditor` get the seeds of one masked update from the inspectors.
+
+    `participants` are the round's trainers, sorted, because a replay without history must count their
+    approvals.
+    """
+
+    task: TaskName
+    round_number: Unsigned
+    member: Name
+    auditor: Name
+    participants: Annotated[tuple[Name, ...], Meta(max_length=MAX_MEMBER_COUNT)]
+
+
+class InvestigationQuery(RoundScoped, frozen=True, tag="investigation"):
+    """A query about the masked update of `member`. Answer: the sorted auditors that may have its seeds."""
+
+    member: Name
+
+
 class Redundancy(Document, frozen=True, tag="accept_redundancy"):
     """The shards that a stored blob of `code` lacks on active nodes, and the losses that it survives."""
 
@@ -393,13 +440,29 @@ class KeyReplacement(Document, frozen=True, tag="accept_key_replacement"):
     ledger_index: Unsigned
 
 
+class InspectorAccess(Document, frozen=True, tag="accept_inspector_access"):
+    """A present or former inspector that can also have the `models` key, and so unmask the task's updates."""
+
+    task: TaskName
+    inspector: Name
+
+
 # As a change, a risk has no effect: it is the worst result that the approvers accept.
 Risk: TypeAlias = (
-    Redundancy | Exposure | Restoration | KeyLoss | AggregatorTolerance | TaskFinish | KeyReplacement
+    Redundancy
+    | Exposure
+    | Restoration
+    | KeyLoss
+    | AggregatorTolerance
+    | TaskFinish
+    | KeyReplacement
+    | InspectorAccess
 )
 ConfigChange: TypeAlias = (
     AddMember
     | AddAuditor
+    | AddInspector
+    | RemoveInspector
     | SetState
     | SetAggregators
     | SetRoles
@@ -411,6 +474,7 @@ ConfigChange: TypeAlias = (
     | SetParticipants
     | SetPlan
     | SetMinWeightShare
+    | SetPrivacy
     | SetWeight
     | SetParameters
     | SetTaskParameters
@@ -426,8 +490,10 @@ Change: TypeAlias = (
     | RollBack
     | TagModel
     | ApproveAuditors
+    | Investigate
     | Risk
 )
+Version4Change: TypeAlias = AddInspector | RemoveInspector | SetPrivacy | Investigate | InspectorAccess
 
 
 class Proposal(Struct, frozen=True):
@@ -507,7 +573,7 @@ class WithdrawalRecord(Struct, frozen=True, tag="withdrawal"):
 class EditRecord(Struct, frozen=True, tag="edit"):
     """The record of an organization's changes to its own keys and servers.
 
-    The admin key of `member`, a member or an auditor, signs (member, sequence, edits) with tag EDIT.
+    The admin key of `member`, which is any organization, signs (member, sequence, edits) with tag EDIT.
 
     `sequence` is the organization's value before the record.
     """

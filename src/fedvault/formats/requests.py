@@ -13,7 +13,7 @@ from fedvault.formats.blobs import MAX_SHARD_COUNT, Blob
 from fedvault.formats.blocks import Anchor, EpochProof, MerklePath, RecordProof
 from fedvault.formats.config import KeyId, Seconds
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
-from fedvault.formats.governance import ConflictQuery, ErasureQuery
+from fedvault.formats.governance import ConflictQuery, ErasureQuery, InvestigationQuery
 from fedvault.formats.key_records import AuditorAccessQuery
 from fedvault.formats.notable_changes import NotableChangesQuery
 from fedvault.formats.records import Record
@@ -431,6 +431,7 @@ Query: TypeAlias = (
     | GroupKeyQuery
     | AuditorAccessQuery
     | ErasureQuery
+    | InvestigationQuery
 )
 
 

@@ -16,6 +16,7 @@ from fedvault.formats.config import (
     DEFAULT_PRIVACY,
     MAX_AGGREGATOR_MACHINES,
     MEMBER_ROLES,
+    Bound,
     Document,
     MemberRole,
     Positive,
@@ -25,7 +26,6 @@ from fedvault.formats.config import (
     Share,
 )
 from fedvault.formats.encoding import Name, Text
-from fedvault.formats.masking import MAX_NORM, MIN_NORM
 from fedvault.formats.plans import Plan
 from fedvault.ledger.config_rules import check_name, check_unique
 from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
@@ -58,7 +58,7 @@ class AggregationSettings(Document, frozen=True):
     privacy: Privacy = DEFAULT_PRIVACY
     inspectors: tuple[Name, ...] | None = None
     accept_reading_inspectors: bool = False
-    initial_bound: Annotated[float, Meta(ge=MIN_NORM, le=MAX_NORM)] | None = None
+    initial_bound: Bound | None = None
     replayer: Name | None = None
 
 

@@ -5,6 +5,7 @@ from typing import Any
 from msgspec.structs import asdict
 
 from fedvault.formats.config import GROUPS, Config
+from fedvault.governance.plan_drafts import PRIVACY_NAMES
 from fedvault.ledger.descriptions import flatten_parameters
 from fedvault.remote.ledger_client import Head
 
@@ -12,6 +13,7 @@ from fedvault.remote.ledger_client import Head
 def get_parameters(config: Config) -> dict[str, Any]:
     values = flatten_parameters(asdict(config) | asdict(config.rounds) | asdict(config.storage))
     values["min_weight_share"] = config.rounds.min_weight_share
+    values |= {name: value for name in PRIVACY_NAMES if (value := getattr(config.rounds, name)) is not None}
     return values | {f"plan.{name}": value for name, value in config.task.plan}
 
 

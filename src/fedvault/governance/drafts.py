@@ -10,18 +10,23 @@ from msgspec.structs import asdict, replace
 from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Code
-from fedvault.formats.config import MEMBER_ROLES, Auditor, Config, Group, Member
+from fedvault.formats.config import MEMBER_ROLES, Auditor, Config, Group, Inspector, Member
 from fedvault.formats.masking import MaskedRound
 from fedvault.formats.plans import Plan
 from fedvault.formats.requests import MaskedRoundQuery
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.founding.settings import ConsortiumSettings
 from fedvault.governance.descriptions import get_parameters
-from fedvault.governance.incident_drafts import draft_annulment, draft_dismissals, draft_erasures
+from fedvault.governance.incident_drafts import (
+    draft_annulment,
+    draft_dismissals,
+    draft_erasures,
+    draft_investigation,
+)
 from fedvault.governance.key_history import draft_auditor_approvals
 from fedvault.governance.own_keys import NewKey
-from fedvault.governance.plan_drafts import take_task_changes
-from fedvault.governance.task_drafts import NewTask, draft_task, list_participants
+from fedvault.governance.plan_drafts import take_privacy_change, take_task_changes
+from fedvault.governance.task_drafts import NewTask, draft_task, list_participants, select_default_replayer
 from fedvault.home.identity import read_public_file
 from fedvault.ledger.config_rules import check_name, check_unique
 from fedvault.ledger.governance_changes import apply_changes
@@ -44,6 +49,7 @@ class Draft:
     suspended: Sequence[str] = ()
     reinstated: Sequence[str] = ()
     removed: Sequence[str] = ()
+    removed_inspectors: Sequence[str] = ()
     added_roles: Sequence[tuple[str, str]] = ()
     removed_roles: Sequence[tuple[str, str]] = ()
     added_aggregators: Sequence[str] = ()
@@ -59,6 +65,7 @@ class Draft:
     revoked: Sequence[tuple[int, str]] = ()
     annulled: Sequence[tuple[int, str]] = ()
     erased: Sequence[tuple[int, str]] = ()
+    investigated: Sequence[tuple[int, str, str]] = ()
     dismissed_auditors: Sequence[str] = ()
     rollback_round: int | None = None
     new_task: NewTask | None = None
@@ -138,7 +145,7 @@ def _list_link_changes(draft: Draft) -> Iterator[formats.Change]:
 
 
 def _list_participant_changes(
-    config: Config, draft: Draft, task: str, weights: dict[str, int]
+    config: Config, draft: Draft, task: str, weights: dict[str, int], privacy: formats.SetPrivacy
 ) -> Iterator[formats.Change]:
     """`config` has the proposal's earlier changes. The added participants' entries leave `weights`."""
     names = draft.added_participants or (list(config.all_trainers) if draft.new_task else [])
@@ -148,9 +155,17 @@ def _list_participant_changes(
         names = [name for name in names if name not in draft.removed_participants]
     added = list_participants(config, names, {name: weights.pop(name) for name in names if name in weights})
     if draft.new_task:
-        yield draft_task(config, draft.new_task, added)
+        yield draft_task(config, draft.new_task, added, privacy)
     elif added or draft.removed_participants:
         yield formats.SetParticipants(task, added, tuple(draft.removed_participants))
+
+
+def _list_privacy_changes(config: Config, change: formats.SetPrivacy) -> Iterator[formats.SetPrivacy]:
+    """A task that becomes masked gets the default replayer."""
+    if change.privacy == "masked" and not (selected := config.for_task(change.task)).is_masked:
+        yield replace(change, replayer=change.replayer or select_default_replayer(selected))
+    elif change != formats.SetPrivacy(change.task):
+        yield change
 
 
 def _list_task_states(draft: Draft) -> Iterator[formats.SetTaskState]:
@@ -178,6 +193,8 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
             changes.append(formats.AddMember(replace(item, weight=weight)))
         elif isinstance(item, Auditor):
             changes.append(formats.AddAuditor(item))
+    changes += map(formats.RemoveInspector, draft.removed_inspectors)
+    changes += [formats.AddInspector(item) for item in newcomers if isinstance(item, Inspector)]
     changes += [formats.SetState(name, "active") for name in draft.reinstated]
     for change in _list_role_changes(draft):
         changes.append(change)
@@ -196,14 +213,17 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
     changes += _list_aggregator_exits(apply_changes(config, config, changes), draft)
     changes += [formats.SetState(name, "suspended") for name in draft.suspended]
     changes += [formats.SetState(name, "removed") for name in draft.removed]
-    changes += _list_participant_changes(apply_changes(config, config, changes), draft, task, weights)
+    privacy, assignments = take_privacy_change(task, draft.parameters)
+    result = apply_changes(config, config, changes)
+    changes += _list_participant_changes(result, draft, task, weights, privacy)
+    changes += () if draft.new_task else _list_privacy_changes(result, privacy)
     changes += [formats.SetWeight(name, weight, task) for name, weight in weights.items()]
     changes += [
         formats.EditOrganization(name, (formats.SetKey(key_name, new_key.public_key),))
         for name, key_name, new_key in draft.replaced_keys
     ]
     changes += [formats.RotateGroupKey(group, task) for group in draft.rotated_groups]
-    task_changes, assignments = take_task_changes(task, draft.parameters)
+    task_changes, assignments = take_task_changes(task, assignments)
     changes += task_changes
     if assignments:
         parameters = parse_parameters(config, assignments)
@@ -214,6 +234,7 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
         changes.append(formats.RevokeUpdate(round_number, member, entry.fingerprint, ledger.task))
     changes += [await draft_annulment(ledger, *update) for update in draft.annulled]
     changes += await draft_erasures(ledger, draft.erased)
+    changes += [await draft_investigation(ledger, *update) for update in draft.investigated]
     for name in draft.dismissed_auditors:
         changes += draft_dismissals(ledger.head.state, name)
     if draft.rollback_round is not None:

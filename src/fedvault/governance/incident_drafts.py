@@ -1,4 +1,4 @@
-"""The changes that follow an incident: erasures, annulments and dismissals of disputes."""
+"""The changes that follow an incident: erasures, annulments, investigations and dismissals of disputes."""
 
 from collections import defaultdict
 from collections.abc import Sequence
@@ -56,6 +56,16 @@ async def draft_annulment(ledger: LedgerClient, round_number: int, member: str) 
     check_name(member, "the member of a revoked update")
     _, entry = await locate_blob(ledger, round_number, member)
     return formats.AnnulRevocation(round_number, member, entry.fingerprint, ledger.task)
+
+
+async def draft_investigation(
+    ledger: LedgerClient, round_number: int, member: str, auditor: str
+) -> formats.Investigate:
+    check_name(member, "the member of an investigated update")
+    head, _ = await locate_blob(ledger, round_number, member)
+    round_state = await get_round_state(ledger, head, round_number)
+    trainers = (await ledger.get_config(round_state.config_digest)).for_task(ledger.task).trainers
+    return formats.Investigate(ledger.task, round_number, member, auditor, tuple(sorted(trainers)))
 
 
 def draft_dismissals(state: State, auditor: str) -> list[formats.DismissDispute]:

@@ -6,7 +6,14 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from fedvault.formats import governance as formats
-from fedvault.formats.config import Config, RoundParameters, Task, TaskConfig, TaskParticipant
+from fedvault.formats.config import (
+    DEFAULT_PRIVACY,
+    Config,
+    RoundParameters,
+    Task,
+    TaskConfig,
+    TaskParticipant,
+)
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.thresholds import compute_default_min_updates
@@ -42,12 +49,28 @@ def list_participants(
     return tuple(TaskParticipant(name, weights[config.get_active_member(name).name]) for name in names)
 
 
+def select_default_replayer(config: Config) -> str | None:
+    return config.rounds.replayer or next(
+        (item.name for item in config.auditors if item.state == "active"), None
+    )
+
+
 def draft_task(
-    config: Config, task: NewTask, participants: tuple[TaskParticipant, ...]
+    config: Config, task: NewTask, participants: tuple[TaskParticipant, ...], privacy: formats.SetPrivacy
 ) -> formats.CreateTask:
-    """The task starts with the rule, the readers and the round parameters that `config` selects."""
+    """The task starts with the rule, the readers and the round parameters that `config` selects.
+
+    `privacy` has the values that the operator has set. `initial_bound` depends on the model.
+    """
     check_name(task.name, "the name of a task")
     definition = TaskDefinition.from_spec(task.spec, compute_fingerprint(task.payload))
-    rounds = replace(config.rounds, min_updates=compute_default_min_updates(len(participants)))
+    is_masked = (privacy.privacy or ("masked" if config.is_masked else DEFAULT_PRIVACY)) == "masked"
+    rounds = replace(
+        config.rounds,
+        min_updates=compute_default_min_updates(len(participants)),
+        privacy="masked" if is_masked else "plaintext",
+        initial_bound=privacy.initial_bound,
+        replayer=privacy.replayer or (select_default_replayer(config) if is_masked else None),
+    )
     settings = Task(task.name, definition=definition, participants=participants)
     return formats.CreateTask(TaskConfig(settings, config.rule, config.update_readers, rounds))

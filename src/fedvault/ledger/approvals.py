@@ -1,19 +1,24 @@
-"""Whose approvals a proposal needs."""
+"""Whose approvals a proposal needs: the validators', and those of each task's participants that it affects.
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+One rule selects the tasks. Whatever gives a party access to a task is a *grant*, and a proposal that adds a
+grant needs two thirds of that task's participants. So does one that changes who those participants are,
+except by removing a member from the consortium. Suspended participants count, so a suspension can delay an
+approval but never lower its threshold. A new task is compared with `default`.
+"""
+
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config
-from fedvault.formats.governance import ApproveAuditors, Change, CreateTask, Exposure
+from fedvault.formats.governance import ApproveAuditors, Change, Exposure, Investigate
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.ledger.former_readers import list_reading_members
-from fedvault.ledger.governance_changes import apply_changes, list_added_keys
-from fedvault.ledger.readers import list_proposer_keys, list_readers
-
-_TRAINER_KEY_NAMES = ("admin", "submit", "client", "decryption")
+from fedvault.ledger.governance_changes import apply_changes, map_registered_keys
+from fedvault.ledger.readers import list_readers
+from fedvault.ledger.v3 import approvals as version_3
 
 
 class Tally(NamedTuple):
@@ -28,7 +33,11 @@ class Tally(NamedTuple):
 
 
 class Approvals(NamedTuple):
-    """The tallies of a proposal. `participants` has one for each task whose participants must approve too."""
+    """The tallies of a proposal.
+
+    `participants` has one for each task whose participants must approve too, and one under the key
+    "TASK/ROUND" for each round with an investigation. It omits those that the validators' tally implies.
+    """
 
     validators: Tally
     participants: Mapping[str, Tally]
@@ -41,37 +50,12 @@ class Approvals(NamedTuple):
         return any(name in tally.approvers for tally in (self.validators, *self.participants.values()))
 
 
-def _list_update_credentials(config: Config) -> set[object]:
-    """Return the keys that decrypt updates, that choose their secret, or that can replace such a key."""
-    admin_keys = [config.members_by_name[name].admin_key for name in list_reading_members(config)]
-    admin_keys += [auditor.admin_key for auditor in config.auditors if auditor.state == "active"]
-    return {*list_readers(config, "updates"), *list_proposer_keys(config), *admin_keys}
-
-
-def _has_new_suspended_auditor_key(config: Config, result: Config) -> bool:
-    """A reinstatement names an auditor without its keys, so they need approval when they are set."""
-    keys = {(item.name, item.admin_key, item.decryption_key) for item in config.auditors}
-    return config.version > 2 and any(
-        item.state == "suspended" and (item.name, item.admin_key, item.decryption_key) not in keys
-        for item in result.auditors
-    )
-
-
-def _has_new_reader(config: Config, result: Config) -> bool:
-    """A task that lists its participants also keeps its models from the other members."""
-    has_new_participant = (
-        config.task.participants is not None and result.trainers.keys() - config.trainers.keys()
-    )
-    new_credentials = _list_update_credentials(result) - _list_update_credentials(config)
-    return bool(has_new_participant or new_credentials or _has_new_suspended_auditor_key(config, result))
-
-
 def _reinstate_trainers(config: Config) -> Config:
-    """Return `config` with its suspended trainers active, except those with the validator role."""
+    """Return `config` with its suspended trainers active."""
+    if config.version < 4:
+        return version_3.reinstate_trainers(config)
     members = tuple(
-        replace(item, state="active")
-        if item.state == "suspended" and "trainer" in item.roles and "validator" not in item.roles
-        else item
+        replace(item, state="active") if item.state == "suspended" and "trainer" in item.roles else item
         for item in config.members
     )
     if members == config.members:
@@ -80,122 +64,78 @@ def _reinstate_trainers(config: Config) -> Config:
     return replace(config, aggregators=config.aggregator_candidates) if config.members_aggregate else config
 
 
-def _map_tasks_with_suspended_trainers(
-    config: Config, changes: Sequence[Change]
-) -> dict[str, Collection[str]]:
-    """Return the participants, with the suspended ones, of each task that `changes` give a new reader.
+def _list_key_grants(config: Config, names: Iterable[str]) -> set[object]:
+    """Servers grant some rights to any key of an organization, and its admin key can replace the others."""
+    return {(name, *item) for name in names for item in map_registered_keys(config, name).items() if item[1]}
 
-    Otherwise the validators could choose who is asked, or change a trainer while they suspend it. A plain
-    reinstatement is no new reader here, so that the suspension of many trainers can always be undone.
+
+def _list_reader_grants(config: Config) -> set[object]:
+    """Return what lets a party read or unmask the task's updates. A suspended auditor can be reinstated."""
+    auditors = (item.name for item in config.auditors if item.state != "removed")
+    names = {*list_reading_members(config), *auditors}
+    grants: set[object] = {*list_readers(config, "updates"), config.rounds.privacy}
+    if config.task.state != "finished" and config.active_inspectors:
+        # These also count in a plaintext task, because a proposal to mask it does not show them.
+        names.update(config.active_inspectors)
+        grants.add(frozenset(config.active_inspectors))
+    if config.task.state != "finished" and config.is_masked:
+        # These values determine how much of an update the sum reveals.
+        grants.add(("initial_bound", config.rounds.initial_bound))
+        grants.update(("weight", name, config.weights[name]) for name in config.trainers)
+    return grants | _list_key_grants(config, names)
+
+
+def _is_access_widened(before: Config, after: Config) -> bool:
+    is_masked = after.is_masked and after.task.state != "finished"
+    has_smaller_sums = is_masked and after.rounds.min_updates < before.rounds.min_updates
+    return has_smaller_sums or not _list_reader_grants(after) <= _list_reader_grants(before)
+
+
+def _is_trainer_changed(before: Config, after: Config) -> bool:
+    """A removal is exempt, so that trainers that are down or hostile cannot block a task for ever.
+
+    In a masked task, `min_updates` participants always remain, and only they can lower that number.
     """
-    if config.version < 3:
-        return {}
+    leavers = (after.members_by_name[name] for name in before.trainers.keys() - after.trainers.keys())
+    return any(item.state != "removed" for item in leavers) or not (
+        _list_key_grants(after, after.trainers) <= _list_key_grants(before, before.trainers)
+    )
+
+
+def _compute_two_thirds(names: Collection[str]) -> tuple[Collection[str], int]:
+    return names, -(-2 * len(names) // 3)
+
+
+def _iterate_electorates(
+    config: Config, changes: Sequence[Change]
+) -> Iterator[tuple[str, tuple[Collection[str], int]]]:
+    """Yield each key of `Approvals.participants`, with the members that count and their threshold."""
+    remaining = {item.name for item in config.members if item.state != "removed"}
+    for change in changes:
+        if isinstance(change, ApproveAuditors):
+            yield change.task, _compute_two_thirds(remaining.intersection(change.participants))
+        elif isinstance(change, Investigate):
+            # Removed members count too, because a finished task has no minimum of participants.
+            yield f"{change.task}/{change.round_number}", _compute_two_thirds(set(change.participants))
     try:
         result = apply_changes(config, config, changes)
     except FedvaultError:
-        return {}
-    before, after = _reinstate_trainers(config), _reinstate_trainers(result)
-    return {
-        name: before.for_task(name).trainers
-        for name in config.task_names
-        if any(
-            reinstated.for_task(name).trainers.keys() != actual.for_task(name).trainers.keys()
-            for reinstated, actual in ((before, config), (after, result))
-        )
-        and _has_new_reader(before.for_task(name), after.for_task(name))
-    }
-
-
-def _map_widened_tasks(config: Config, changes: Sequence[Change]) -> dict[str, Collection[str]]:
-    """Return the participants of each task whose readers `changes` widen, unless they are the voters.
-
-    A new task is compared with `default`. A participant that the proposal admits cannot approve it.
-    """
-    new_names = [
-        change.config.task.name for change in changes if isinstance(change, CreateTask) and config.version > 2
-    ]
-    tasks = [item for item in config.list_tasks() if item.trainers.keys() != config.voters.keys()]
-    try:
-        result = apply_changes(config, config, changes) if tasks or new_names else config
-    except FedvaultError:
         # The execution of these changes fails too, whoever approves them.
-        return {}
+        return
     exposed_tasks = {change.task for change in changes if isinstance(change, Exposure)}
-    widened: dict[str, Collection[str]] = {
-        item.task.name: item.trainers
-        for item in tasks
-        if item.task.name in exposed_tasks or _has_new_reader(item, result.for_task(item.task.name))
-    }
-    for item in map(result.for_task, new_names):
-        participants = item.trainers.keys() & config.active_members
-        has_new_reader = _list_update_credentials(item) - _list_update_credentials(
-            config.for_task(DEFAULT_TASK)
-        )
-        if participants != config.voters.keys() and (item.task.name in exposed_tasks or has_new_reader):
-            widened[item.task.name] = participants
-    return widened
-
-
-def _list_unrepresented_trainers(config: Config) -> set[str]:
-    """Return the task's trainers that lack the validator role."""
-    return {name for name, item in config.trainers.items() if "validator" not in item.roles}
-
-
-def _is_private(config: Config) -> bool:
-    """Return whether the task lists its participants, and they are not the voters."""
-    return config.task.participants is not None and config.trainers.keys() != config.voters.keys()
-
-
-def _has_new_trainer_key(config: Config, result: Config) -> bool:
-    """Return whether `result` has a new key with which its holder acts or reads as a trainer of the task.
-
-    Servers grant some rights to any key of an organization. For a trainer with the validator role, only a
-    private task counts, and no server's key.
-    """
-    for name in _list_participants(config):
-        before, after = config.members_by_name[name], result.members_by_name[name]
-        added = list_added_keys(before, after)
-        if "validator" in before.roles:
-            added.intersection_update(_TRAINER_KEY_NAMES if _is_private(config) else ())
-        if added and after.state != "removed":
-            return True
-    return False
-
-
-def _has_other_approvers(config: Config, result: Config) -> bool:
-    """Return whether a task with trainers that lack the validator role loses one, or gains a participant."""
-    if not (names := _list_unrepresented_trainers(config)):
-        return False
-    missing = names - _list_unrepresented_trainers(result)
-    is_replaced = any(result.members_by_name[name].state != "removed" for name in missing)
-    return is_replaced or bool(_list_participants(result) - _list_participants(config))
-
-
-def _map_tasks_with_changed_approvers(
-    config: Config, changes: Sequence[Change]
-) -> dict[str, Collection[str]]:
-    """Return the participants, with the suspended ones, of each task whose trainers `changes` alter.
-
-    Otherwise the validators could act as a trainer, or choose who approves a later reader. A permanent
-    removal is exempt, so that trainers that are down or hostile cannot block a task.
-    """
-    tasks = _reinstate_trainers(config).list_tasks() if config.version > 2 else []
-    if not (tasks := [item for item in tasks if _list_unrepresented_trainers(item) or _is_private(item)]):
-        return {}
-    try:
-        after = _reinstate_trainers(apply_changes(config, config, changes))
-    except FedvaultError:
-        return {}
-    return {
-        item.task.name: item.trainers
-        for item in tasks
-        if _has_new_trainer_key(item, after) or _has_other_approvers(item, after.for_task(item.task.name))
-    }
-
-
-def _list_participants(config: Config) -> set[str]:
-    """Return the task's trainers in any state."""
-    return {name for name in config.weights if "trainer" in config.members_by_name[name].roles}
+    if result is config and not exposed_tasks:
+        return
+    previous = _reinstate_trainers(config)
+    for after in _reinstate_trainers(result).list_tasks():
+        task, is_new = after.task.name, after.task.name not in config.task_names
+        before = previous.for_task(DEFAULT_TASK if is_new else task)
+        if task in exposed_tasks or _is_access_widened(before, after):
+            # A participant that the proposal admits cannot approve it.
+            yield task, _compute_two_thirds(remaining.intersection((after if is_new else before).trainers))
+        elif not is_new and _is_trainer_changed(before, after):
+            # Of two trainers, one that has lost its admin key could otherwise never get another.
+            is_pair = len(before.trainers) == 2 and before.trainers.keys() >= after.trainers.keys()
+            yield task, (before.trainers, 1) if is_pair else _compute_two_thirds(before.trainers)
 
 
 def _create_tally(approvers: Iterable[str], eligible: Collection[str], threshold: int) -> Tally:
@@ -203,28 +143,23 @@ def _create_tally(approvers: Iterable[str], eligible: Collection[str], threshold
 
 
 def count_approvals(config: Config, changes: Sequence[Change], approvers: Sequence[str]) -> Approvals:
-    trainers: dict[str, Collection[str]] = {
-        change.task: remaining
-        for change in changes
-        if isinstance(change, ApproveAuditors)
-        and (remaining := _reinstate_trainers(config).all_trainers.keys() & change.participants)
-        != config.voters.keys()
-    }
-    trainers |= _map_widened_tasks(config, changes) | _map_tasks_with_suspended_trainers(config, changes)
-    participants = {
-        task: _create_tally(approvers, names, -(-2 * len(names) // 3)) for task, names in trainers.items()
-    }
-    for task, names in _map_tasks_with_changed_approvers(config, changes).items():
-        # Of two trainers, one that has lost its admin key could otherwise never get another.
-        threshold = 1 if len(names) == 2 and task not in trainers else -(-2 * len(names) // 3)
-        participants[task] = _create_tally(approvers, names, threshold)
+    if config.version < 4:
+        electorates = version_3.map_electorates(config, changes)
+    else:
+        electorates = {
+            key: (names, threshold)
+            for key, (names, threshold) in _iterate_electorates(config, changes)
+            if not (config.voters.keys() <= set(names) and config.governance_threshold >= threshold)
+        }
+    participants = {key: _create_tally(approvers, *electorate) for key, electorate in electorates.items()}
     return Approvals(_create_tally(approvers, config.voters, config.governance_threshold), participants)
 
 
-def _list_task_readers(config: Config) -> tuple[set[str], set[str]]:
-    """Return the organizations that read the task's updates, and its trainers, which read its models."""
+def _list_task_readers(config: Config) -> tuple[set[str], ...]:
+    """Return the organizations that read the task's updates, its trainers, and its inspectors."""
     auditors = {item.name for item in config.auditors if item.state == "active"}
-    return list_reading_members(config) | auditors, set(config.trainers)
+    inspectors = set(config.active_inspectors if config.is_masked else ())
+    return list_reading_members(config) | auditors, set(config.trainers), inspectors
 
 
 def list_named_readers(config: Config, changes: Sequence[Change]) -> list[str]:
@@ -240,6 +175,8 @@ def list_named_readers(config: Config, changes: Sequence[Change]) -> list[str]:
     for change in changes:
         if isinstance(change, ApproveAuditors) and change.task in tasks:
             names.update(change.auditors)
+        elif isinstance(change, Investigate) and f"{change.task}/{change.round_number}" in tasks:
+            names.add(change.auditor)
     for before, after in ((config, result), (_reinstate_trainers(config), _reinstate_trainers(result))):
         for name in tasks.keys() & result.task_names:
             previous = _list_task_readers(

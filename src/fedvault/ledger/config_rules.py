@@ -24,7 +24,7 @@ from fedvault.formats.plans import merge_plan
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.signatures import is_public_key_valid
 from fedvault.formats.statements import MAX_MEMBER_COUNT
-from fedvault.formats.thresholds import compute_majority, compute_min_masked_updates, compute_min_threshold
+from fedvault.formats.thresholds import compute_majority, compute_min_threshold
 
 MIN_VALIDATOR_COUNT = 4
 # MAX_MEMBER_COUNT bounds the lists in records, and so the members in each role.
@@ -193,13 +193,9 @@ def _check_names(config: Config) -> None:
     check_unique("node_id", ((node.name, node.node_id) for node in nodes))
 
 
-def _list_key_owners(config: Config) -> list[Organization]:
-    return [*config.members, *config.auditors, *config.tasks.inspectors]
-
-
 def _check_organizations(config: Config, previous: Config | None) -> None:
-    owners = _list_key_owners(config)
-    checked_ids = set(map(id, _list_key_owners(previous))) if previous else set()
+    owners = config.key_owners
+    checked_ids = set(map(id, previous.key_owners)) if previous else set()
     for owner in owners:
         if id(owner) not in checked_ids:
             _check_organization(owner)
@@ -248,22 +244,26 @@ def _check_inspectors(config: Config) -> None:
         _require(is_valid, f"an entry of {key}", item.name, expected)
 
 
-def _check_privacy(config: Config) -> None:
+def _check_privacy(config: Config, previous: Config | None) -> None:
     suffix, rounds, trainer_count = describe_task(config.task.name), config.rounds, len(config.trainers)
     if not config.is_masked:
         for key, value in (("initial_bound", rounds.initial_bound), ("replayer", rounds.replayer)):
             _require(value is None, f"aggregation.{key}{suffix}", value, 'none without privacy = "masked"')
         return
 
+    name = config.task.name
+    was_masked = previous and name in previous.task_names and previous.for_task(name).is_masked
+    alternative = "or --finish-task" if was_masked else 'or privacy = "plaintext"'
+
     def require(condition: object, key: str, value: object, expected: str) -> None:
-        _require(condition, key + suffix, value, f'{expected} in masked rounds, or privacy = "plaintext"')
+        _require(condition, key + suffix, value, f"{expected} in masked rounds, {alternative}")
 
     require(config.version >= 4, "the ledger version", config.version, "at least 4")
     require(config.rule in MASKED_RULES, "aggregation.rule", config.rule, " or ".join(MASKED_RULES))
     is_in_range = MIN_TRAINER_COUNT <= trainer_count <= MAX_TRAINER_COUNT
     expected = f"{MIN_TRAINER_COUNT} to {MAX_TRAINER_COUNT}"
     require(is_in_range, "the count of active participants", trainer_count, expected)
-    minimum = compute_min_masked_updates(trainer_count)
+    minimum = config.min_updates_floor
     require(rounds.min_updates >= minimum, "rounds.min_updates", rounds.min_updates, f"at least {minimum}")
     require(config.active_inspectors, "aggregation.inspectors", [], "at least one inspector")
     # The replayer may be suspended or leave later. Its absence then raises an alert, and blocks no change.
@@ -286,10 +286,10 @@ def has_committee(config: Config) -> bool:
     return len(config.active_aggregators) >= config.aggregator_threshold
 
 
-def _check_task(config: Config) -> None:
+def _check_task(config: Config, previous: Config | None) -> None:
     suffix, rounds, trainer_count = describe_task(config.task.name), config.rounds, len(config.trainers)
     _check_range(f"the count of active participants{suffix}", trainer_count, 1, MAX_MEMBER_COUNT)
-    _check_privacy(config)
+    _check_privacy(config, previous)
     if merge_plan((), config.task.plan) != config.task.plan:
         raise InvalidInputError(f"expected a plan{suffix} with distinct entries, sorted by name")
     is_known = config.version >= 3 or config.rule != "scaled_clipped_mean"
@@ -326,7 +326,7 @@ def check_config(config: Config, previous: Config | None = None) -> None:
     )
     for item in config.list_tasks():
         if item.task.state != "finished":
-            _check_task(item)
+            _check_task(item, previous)
     storage = config.storage
     lost_after = storage.lost_after_seconds
     _require(lost_after > 0, "storage.lost_after_seconds", lost_after, "more than 0")

@@ -78,7 +78,7 @@ def _describe_new_task(config: TaskConfig) -> list[str]:
             f"updates have {len(spec.tensors)} tensors with {spec.element_count} elements of {spec.dtype}",
             f"adapter_config = {' '.join(spec.adapter_config.split())}",
         ]
-    lines.append(", ".join(f"{name} = {value}" for name, value in values.items()))
+    lines.append(", ".join(f"{name} = {value}" for name, value in values.items() if value is not None))
     return lines + _describe_participants(config.task.participants or ())
 
 
@@ -132,8 +132,25 @@ def _describe_change(change: formats.Change) -> list[str]:
                 *_describe_links(member),
             ]
         case formats.AddAuditor(auditor):
-            summary = f"add the auditor {auditor.name}, who can then read every past and future update"
+            summary = (
+                f"add the auditor {auditor.name}, who can then read all past and future plaintext updates"
+            )
             return [summary, *_describe_keys(auditor)]
+        case formats.AddInspector(inspector):
+            kind = "neutral inspector" if inspector.is_neutral else "inspector of"
+            summary = f"add the {kind} {inspector.name}, which gets the seeds of every masked update"
+            return [summary, *_describe_keys(inspector)]
+        case formats.RemoveInspector(name):
+            return [f"remove the inspector {name}"]
+        case formats.SetPrivacy(_, privacy, initial_bound, replayer):
+            values = {"privacy": privacy, "initial_bound": initial_bound, "replayer": replayer}
+            details = ["from the next round on, and permanently"] if privacy == "masked" else []
+            return [_describe_assignments(values), *details]
+        case formats.Investigate(_, round_number, name, auditor, trainers):
+            return [
+                f"let {auditor} unmask and read the update of {name} in round {round_number}",
+                f"the round's trainers are {', '.join(trainers)}",
+            ]
         case formats.SetState(name, state):
             return [f"{_STATE_VERBS[state]} {name}"]
         case formats.SetAggregators(added, removed):
@@ -146,7 +163,10 @@ def _describe_change(change: formats.Change) -> list[str]:
             appointed = (
                 "every present and future trainer that runs servers" if names is None else ", ".join(names)
             )
-            return ["replace the aggregators, which read updates in plaintext", f"appoint {appointed}"]
+            return [
+                "replace the aggregators, which read updates in plaintext",
+                f"appoint {appointed}",
+            ]
         case formats.SetAggregatorMachines(name, kept_count, added):
             details = [f"keep only the first {kept_count}"] if kept_count else []
             return [f"change the aggregator machines of {name}", *details, *(f"add {item}" for item in added)]

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import asdict
 
-from fedvault.formats.config import MEMBER_ROLES, Config, Member
+from fedvault.formats.config import MEMBER_ROLES, Config, Inspector, Member
 from fedvault.formats.encoding import Digest, Struct
 from fedvault.formats.round_ids import describe_task
 from fedvault.ledger.fitted_thresholds import map_thresholds
@@ -29,6 +29,8 @@ def map_task_settings(config: Config) -> dict[str, object]:
     """Return the settings of the selected task with which a new one starts."""
     settings = {"rule": config.rule, "update_readers": config.update_readers} | asdict(config.rounds)
     del settings["min_updates"]
+    if config.version < 4:
+        del settings["privacy"], settings["initial_bound"], settings["replayer"]
     return settings
 
 
@@ -51,7 +53,8 @@ def _iterate_task_values(config: Config) -> Iterator[tuple[str, object]]:
 
 
 def _iterate_organization_values(organization: Organization) -> Iterator[tuple[str, object]]:
-    yield "state", organization.state
+    is_hosted = isinstance(organization, Inspector) and not organization.is_neutral
+    yield "inspector state" if is_hosted else "state", organization.state
     yield from ((f"{name} key", key) for name, key in get_public_keys(organization).items())
     yield from ((f"{name} address", item.address) for name, item in get_endpoints(organization).items())
     if isinstance(organization, Member):
@@ -72,7 +75,7 @@ def _map_values(config: Config) -> dict[str, object]:
     storage = asdict(config.storage)
     values = asdict(storage.pop("code")) | storage | {"the setting aggregators": config.members_aggregate}
     values |= {f"the aggregator role of {name}": True for name in config.aggregators}
-    for item in config.organizations:
+    for item in config.key_owners:
         values |= {
             _format_value_name(name, item.name): value for name, value in _iterate_organization_values(item)
         }

@@ -50,6 +50,6 @@ def fit_thresholds(config: Config, result: Config) -> dict[str, int]:
             config.governance_threshold, *voter_counts, compute_quorum, compute_majority(voter_counts[1])
         ),
         "min_updates": scale_parameter(
-            config.rounds.min_updates, *trainer_counts, compute_default_min_updates, 1
+            config.rounds.min_updates, *trainer_counts, compute_default_min_updates, result.min_updates_floor
         ),
     }

@@ -14,6 +14,7 @@ from fedvault.formats.masking import MaskedRound
 from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id
 from fedvault.formats.round_records import Revocation
 from fedvault.formats.state import AFTER_LAST_ROUND, ModelReference, OpenProposal, RollbackEntry, State
+from fedvault.formats.thresholds import compute_majority
 from fedvault.ledger import auditor_access, audits, budgets, erasures, governance_checks, revocations
 from fedvault.ledger.approvals import count_approvals
 from fedvault.ledger.authorization import check_unfinished
@@ -30,6 +31,7 @@ from fedvault.ledger.governance_changes import (
     get_organization,
     get_public_keys,
 )
+from fedvault.ledger.investigations import record_investigation
 from fedvault.ledger.key_replacements import record_key_replacements
 from fedvault.ledger.masked_rows import find_masked_round
 from fedvault.ledger.proposal_conflicts import check_no_conflict
@@ -149,6 +151,19 @@ def _may_lose_round_key(round_config: Config, previous: Config, config: Config) 
     )
 
 
+def _has_lost_inspectors(transition: Transition, previous: Config) -> bool:
+    """Return whether the change from `previous` leaves an undecided masked round too few of its inspectors.
+
+    A decided round ends by itself if its seeds stay missing.
+    """
+    pinned, before, after = (
+        {(name, item.endpoint.public_key) for name, item in config.active_inspectors.items()}
+        for config in (transition.round_config, previous, transition.config)
+    )
+    is_undecided = transition.state.masked_round is not None and not transition.state.decision
+    return is_undecided and not before <= after and len(pinned & after) < compute_majority(len(pinned))
+
+
 def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
     """End the round without a model if its task is finished, or its parameters cannot be met any more."""
     round_state, config, round_config = transition.state.round, transition.config, transition.round_config
@@ -195,6 +210,7 @@ def _end_unfinishable_round(transition: Transition, previous: Config) -> None:
     elif config.version > 2 and (
         (round_state.updates and _may_lose_round_key(round_config, previous, config))
         or is_storage_outdated(config, round_config)
+        or _has_lost_inspectors(transition, previous)
     ):
         transition.end_round(round_state.parent)
 
@@ -224,6 +240,8 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal, propos
     check_no_conflict(transition, proposal, proposal_index)
     previous, rollbacks = transition.config, dict[str, formats.RollBack]()
     for change in proposal.changes:
+        if isinstance(change, formats.Version4Change) and previous.version < 4:
+            raise InvalidInputError(f"a version {previous.version} ledger has no masked rounds")
         if isinstance(change, formats.RollBack):
             if change.task in rollbacks:
                 raise InvalidInputError("the proposal has 2 rollbacks of one task, expected at most 1")
@@ -270,6 +288,8 @@ def _execute_proposal(transition: Transition, proposal: formats.Proposal, propos
     for change in proposal.changes:
         if isinstance(change, formats.TagModel):
             tag_model(transition, change)
+        elif isinstance(change, formats.Investigate) and transition.has_history:
+            record_investigation(transition, change)
     if config.version > 2 and transition.has_history:
         erasures.check_copies_erased(transition, proposal.changes)
         erasures.check_erased_inputs_hidden(transition, proposal.changes)
@@ -324,8 +344,7 @@ def apply_approval(transition: Transition, record: formats.ApprovalRecord) -> No
     if not count_approvals(transition.config, proposal.changes, [member.name]).has_approver(member.name):
         raise RefusedError(
             f"the approval of {member.name!r} does not count: it lacks the validator role, and trainers "
-            "approve only proposals that widen who can read updates or models of their tasks, or that change "
-            "who approves that"
+            "approve only proposals that change the readers or the trainers of their tasks"
         )
     budgets.GOVERNANCE_BYTES.charge(transition, member.name, budgets.measure_record(record))
     approved = replace(entry, approvers=(*entry.approvers, member.name))

@@ -23,7 +23,7 @@ from fedvault.formats.config import (
 )
 from fedvault.formats.config import Organization as Organization
 from fedvault.formats.thresholds import compute_default_grace
-from fedvault.ledger import task_changes
+from fedvault.ledger import inspector_changes, task_changes
 
 D = TypeVar("D", bound=Document)
 
@@ -41,14 +41,13 @@ def get_organization(config: Config, name: str) -> Organization:
     for organization in config.organizations:
         if organization.name == name:
             return organization
-    raise RefusedError(f"{name!r} is neither a member nor an auditor", "not_found")
+    raise RefusedError(f"{name!r} is neither a member nor an auditor nor an inspector", "not_found")
 
 
 def put_organization(config: Config, organization: Organization) -> Config:
     name = organization.name
     if isinstance(organization, Inspector):
-        inspectors = (organization if item.name == name else item for item in config.tasks.inspectors)
-        return config.replace_tasks(inspectors=tuple(inspectors))
+        return inspector_changes.put_inspector(config, organization)
     if isinstance(organization, Member):
         return replace(config, members=tuple(organization if m.name == name else m for m in config.members))
     return replace(config, auditors=tuple(organization if a.name == name else a for a in config.auditors))
@@ -73,7 +72,7 @@ def get_public_keys(organization: Organization) -> dict[str, bytes | None]:
     keys = {
         key_name: getattr(organization, field)
         for key_name, field in _KEY_FIELDS.items()
-        if hasattr(organization, field)
+        if hasattr(organization, field) and (key_name == "submit" or getattr(organization, field))
     }
     if organization.monitor_key:
         keys[MONITOR_KEY_NAME] = organization.monitor_key
@@ -81,6 +80,12 @@ def get_public_keys(organization: Organization) -> dict[str, bytes | None]:
     if isinstance(organization, Member) and organization.aggregator:
         keys[AGGREGATOR_DECRYPTION_KEY_NAME] = organization.aggregator.decryption_key
     return keys
+
+
+def map_registered_keys(config: Config, name: str) -> dict[str, bytes | None]:
+    """Return `get_public_keys` of the organization `name`, with the key of any inspector that it runs."""
+    inspector = config.active_inspectors.get(name)
+    return get_public_keys(get_organization(config, name)) | (get_public_keys(inspector) if inspector else {})
 
 
 def list_added_keys(previous: Organization, organization: Organization) -> set[str]:
@@ -91,11 +96,13 @@ def list_added_keys(previous: Organization, organization: Organization) -> set[s
     }
 
 
-def _edit_endpoint(member: Organization, process: str, **fields: object) -> Member:
+def _edit_endpoint(member: Organization, process: str, **fields: object) -> Organization:
     endpoints = get_endpoints(member)
-    if not isinstance(member, Member) or process not in endpoints:
+    if isinstance(member, Auditor) or process not in endpoints:
         raise RefusedError(f"{member.name!r} has no process {process!r}", "not_found")
     endpoint = replace(endpoints[process], **fields)
+    if isinstance(member, Inspector):
+        return replace(member, endpoint=endpoint)
     if process == "validator":
         return replace(member, validator=endpoint)
     if process == "aggregator" and member.aggregator:
@@ -105,7 +112,7 @@ def _edit_endpoint(member: Organization, process: str, **fields: object) -> Memb
     return replace(member, storage_nodes=tuple(nodes))
 
 
-def _set_address(organization: Organization, process: str, address: str) -> Member:
+def _set_address(organization: Organization, process: str, address: str) -> Organization:
     if isinstance(organization, Member) and (aggregator := organization.aggregator):
         addresses = dict(
             zip(list(organization.aggregator_machines)[1:], aggregator.other_addresses, strict=True)
@@ -162,16 +169,24 @@ def _apply_edit(organization: Organization, edit: formats.Edit, node_ids: Iterat
     return _check_node_count(replace(organization, storage_nodes=(*organization.storage_nodes, node)))
 
 
+def _is_inspector_edit(edit: formats.Edit) -> bool:
+    return INSPECTOR_KEY_NAME in (getattr(edit, "key_name", None), getattr(edit, "process", None))
+
+
 def _edit_organization(config: Config, change: formats.EditOrganization, node_ids: Iterator[int]) -> Config:
     """Also increment the organization's `sequence`, which invalidates the edits that it has signed so far."""
     organization = get_organization(config, change.organization)
     for edit in change.edits:
-        organization = _apply_edit(organization, edit, node_ids)
+        inspector = config.active_inspectors.get(organization.name)
+        if inspector and not inspector.is_neutral and _is_inspector_edit(edit):
+            config = put_organization(config, _apply_edit(inspector, edit, node_ids))
+        else:
+            organization = _apply_edit(organization, edit, node_ids)
     return put_organization(config, replace(organization, sequence=organization.sequence + 1))
 
 
 def _add_organization(config: Config, organization: Member | Auditor, node_ids: Iterator[int]) -> Config:
-    if organization.name in (*config.members_by_name, *(auditor.name for auditor in config.auditors)):
+    if any(item.name == organization.name for item in config.organizations):
         raise InvalidInputError(f"the name {organization.name!r} is already registered")
     organization = replace(organization, state="active", sequence=0)
     if isinstance(organization, Auditor):
@@ -212,6 +227,10 @@ def _set_state(config: Config, change: formats.SetState) -> Config:
     organization = get_organization(config, change.organization)
     if organization.state in ("removed", change.state):
         raise InvalidInputError(f"{organization.name!r} is already {organization.state}")
+    if isinstance(organization, Inspector):
+        raise InvalidInputError(f"{organization.name!r} is an inspector, which only --remove-inspector stops")
+    if change.state == "removed" and organization.name in config.active_inspectors:
+        config = inspector_changes.remove_inspector(config, organization.name)
     organization = replace(organization, state=change.state)
     if isinstance(organization, Member) and change.state == "removed":
         organization = _drain_nodes(organization)
@@ -287,6 +306,12 @@ def _apply_change(config: Config, change: formats.ConfigChange, node_ids: Iterat
             return _add_organization(config, change.member, node_ids)
         case formats.AddAuditor():
             return _add_organization(config, change.auditor, node_ids)
+        case formats.AddInspector():
+            return inspector_changes.add_inspector(config, change.inspector)
+        case formats.RemoveInspector():
+            return inspector_changes.remove_inspector(config, change.name)
+        case formats.SetPrivacy():
+            return inspector_changes.set_privacy(config, change)
         case formats.SetState():
             return _set_state(config, change)
         case formats.SetAggregators():

@@ -91,7 +91,11 @@ def check_proposal(proposal: formats.Proposal) -> None:
         match change:
             case formats.EditOrganization():
                 edit_count += len(change.edits)
-            case formats.AddMember(organization) | formats.AddAuditor(organization):
+            case (
+                formats.AddMember(organization)
+                | formats.AddAuditor(organization)
+                | formats.AddInspector(organization)
+            ):
                 _check_admitted_names(organization)
     if edit_count > MAX_PROPOSAL_EDITS:
         raise InvalidInputError(f"the proposal has {edit_count} edits, expected at most {MAX_PROPOSAL_EDITS}")

@@ -48,9 +48,11 @@ def _build_change_key(change: NotableChange) -> bytes:
 
 
 def _iterate_config_changes(previous: Config, config: Config, ledger_index: int) -> Iterator[NotableChange]:
-    earlier = {item.name: item for item in previous.organizations}
-    for item in config.organizations:
-        if (before := earlier.get(item.name, item)) != item and list_identity_changes(before, item):
+    earlier = {(type(item), item.name): item for item in previous.key_owners}
+    for item in config.key_owners:
+        if (before := earlier.get((type(item), item.name), item)) != item and list_identity_changes(
+            before, item
+        ):
             yield NotableChange("identity", item.name, ledger_index)
     for task, name in iterate_new_readers(previous, config):
         yield NotableChange("reader", name, ledger_index, build_round_id(task, 0))

@@ -47,7 +47,7 @@ def find_agreed_exit(messages: Iterable[str], fault_limit: int) -> tuple[bytes, 
 def explain_refusal(config: Config, public_key: bytes, read_exit_description: Callable[[str], str]) -> str:
     """`read_exit_description` returns the result of `describe_exit` for the name of an organization."""
     causes = {"suspended": RefusalCause.SUSPENDED, "removed": RefusalCause.REMOVED}
-    for organization in config.organizations:
+    for organization in config.key_owners:
         if public_key in get_public_keys(organization).values():
             if cause := causes.get(organization.state):
                 return cause + read_exit_description(organization.name)

@@ -1,7 +1,7 @@
 """What a proposal costs in redundancy, availability and privacy, which it must state and accept."""
 
 import operator
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -12,6 +12,7 @@ from fedvault.formats.governance import (
     AggregatorTolerance,
     Change,
     Exposure,
+    InspectorAccess,
     KeyLoss,
     KeyReplacement,
     Redundancy,
@@ -24,6 +25,7 @@ from fedvault.formats.plans import parse_plan
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.state import State
 from fedvault.ledger.config_rules import count_missing_slots
+from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.ledger.retractions import find_rollback_index
 
 # With fewer inputs, a member that subtracts its own update from the model gets another's exactly.
@@ -82,7 +84,7 @@ def list_aggregator_tolerances(config: Config) -> list[AggregatorTolerance]:
 
 def is_risk_within(risk: Risk, bound: Change) -> bool:
     """Return whether `bound` is a risk of the same kind and subject that is at least as large."""
-    if isinstance(risk, Restoration | KeyLoss | KeyReplacement | TaskFinish):
+    if isinstance(risk, Restoration | KeyLoss | KeyReplacement | TaskFinish | InspectorAccess):
         return risk == bound
     if isinstance(risk, AggregatorTolerance):
         return (
@@ -159,6 +161,31 @@ def _list_new_code_risks(previous: Config, config: Config, stored_risks: Sequenc
     return [new] if is_lower and new not in stored_risks else []
 
 
+def _list_model_readers(config: Config) -> set[str]:
+    auditors = (item.name for item in config.auditors if item.state == "active")
+    return {*config.trainers, *config.active_aggregators, *auditors}
+
+
+def _iterate_inspector_accesses(previous: Config, config: Config) -> Iterator[InspectorAccess]:
+    """Yield each inspector that gains a masked task's seeds or its `models` key, and can have the other."""
+    known, sources = map_reading_inspectors(previous), map_reading_inspectors(config)
+    for after in config.list_tasks() if sources else ():
+        task = after.task.name
+        before = previous.for_task(task) if task in previous.task_names else None
+        for name, source in sources.items() if after.is_masked else ():
+            is_inspecting = name in after.active_inspectors and after.task.state != "finished"
+            if before is None or not before.is_masked:
+                is_added = is_inspecting
+            else:
+                is_added = (
+                    name not in known
+                    or (is_inspecting and name not in before.active_inspectors)
+                    or source in _list_model_readers(after) - _list_model_readers(before)
+                )
+            if is_added:
+                yield InspectorAccess(task, name)
+
+
 def list_added_risks(previous: Config, round_config: Config, config: Config) -> list[Risk]:
     """Return the risks that are larger in `config` than in `previous`, which it replaces in mid-round."""
     stored_codes = dict.fromkeys((*config.earlier_codes, round_config.storage.code))
@@ -174,6 +201,7 @@ def list_added_risks(previous: Config, round_config: Config, config: Config) -> 
     previous = _undo_early_drains(previous, config)
     bounds = list_risks(previous)
     risks = [risk for risk in list_risks(config) if not any(is_risk_within(risk, bound) for bound in bounds)]
+    risks = [*_iterate_inspector_accesses(previous, config), *risks]
     return [*_list_new_code_risks(previous, config, risks), *risks] if config.version > 2 else risks
 
 
@@ -208,6 +236,11 @@ def list_task_finishes(state: State, config: Config, changes: Iterable[Change]) 
 
 
 def describe_risk(risk: Risk) -> str:
+    if isinstance(risk, InspectorAccess):
+        return (
+            f"{risk.inspector} can read every masked update{describe_task(risk.task)} that it "
+            "inspects, because it can also get the models key"
+        )
     if isinstance(risk, TaskFinish):
         return (
             f"the task {risk.task!r} is finished permanently, because the rollback ends its last round and "

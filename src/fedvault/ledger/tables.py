@@ -21,6 +21,7 @@ class Table(Enum):
     EVALUATION = b"E"  # round, member: EvaluationEntry
     FIRST_USE = b"F"  # fingerprint, task: FingerprintEntry of any member; see `ledger.copies`
     MASKING = b"K"  # task and member: Masking of its latest update
+    INVESTIGATION = b"I"  # round, member: (auditor, ledger index of its approval) pairs
     NOTABLE_CHANGE = b"L"  # kind, organization and task: NotableChange
     MASKED_ROUND = b"M"  # round: MaskedRoundEntry
     NODE_STATES = b"N"  # config digest: (digest of its CONFIG row, the nodes' states that this row lacks)

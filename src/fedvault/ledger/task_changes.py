@@ -154,5 +154,5 @@ def scale_min_updates(previous: Config, changes: Sequence[formats.Change], confi
     if config.task.participants is None or name not in previous.task_names or name in set_tasks:
         return config
     counts, value = (len(previous.for_task(name).trainers), len(config.trainers)), config.rounds.min_updates
-    scaled = scale_parameter(value, *counts, compute_default_min_updates, 1)
+    scaled = scale_parameter(value, *counts, compute_default_min_updates, config.min_updates_floor)
     return config if scaled == value else replace(config, rounds=replace(config.rounds, min_updates=scaled))

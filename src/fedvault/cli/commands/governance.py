@@ -69,9 +69,13 @@ def _format_status(status: "ProposalStatus") -> Iterator[str]:
         yield f"Finished tasks withheld from the auditors that it admits: {', '.join(status.withheld_tasks)}."
     if status.state == "open":
         yield f"Approved by {len(status.approvers)} of {status.threshold}: {', '.join(status.approvers)}"
-        for task, trainers in status.approvals.participants.items():
+        for key, trainers in status.approvals.participants.items():
+            task, _, round_number = key.partition("/")
+            subject = (
+                f"opens an update of round {round_number}" if round_number else "changes readers or trainers"
+            )
             yield (
-                f"It widens access to updates{describe_task(task)}, or changes who approves that. "
+                f"It {subject}{describe_task(task)}. "
                 f"Approved by {len(trainers.approvers)} of {trainers.threshold} trainers: "
                 f"{', '.join(trainers.approvers)}"
             )
@@ -104,6 +108,7 @@ def governance() -> None:
         "governance propose --add-role east storage --remove-role west trainer --reason 'Review'",
         "governance propose --create-task summaries --model ./adapter --reason 'A second base model'",
         "governance propose --task summaries --participant east --weight east 900 --reason 'East joins'",
+        "governance propose --add neutral-a.json --privacy masked --reason 'Mask the updates'",
         "governance propose --revoke 412 west --rollback 411 --reason 'Poisoned update'",
         "governance propose --set rule trimmed_mean --set deadline_seconds 900 --reason 'Review'",
     )
@@ -113,6 +118,7 @@ def governance() -> None:
 @click.option("--suspend", "suspended", metavar="NAME", multiple=True, help="Stop its updates and reads.")
 @click.option("--reinstate", "reinstated", metavar="NAME", multiple=True, help="End a suspension.")
 @click.option("--remove", "removed", metavar="NAME", multiple=True, help="Remove it permanently.")
+@click.option("--remove-inspector", "removed_inspectors", metavar="NAME", multiple=True)
 @click.option("--add-role", "added_roles", type=_ROLE_CHANGE, metavar="MEMBER ROLE", multiple=True)
 @click.option("--remove-role", "removed_roles", type=_ROLE_CHANGE, metavar="MEMBER ROLE", multiple=True)
 @click.option("--add-aggregator", "added_aggregators", metavar="MEMBER", multiple=True)
@@ -156,9 +162,22 @@ def governance() -> None:
 @_update_option("--revoke", "revoked")
 @_update_option("--annul-revocation", "annulled", help="Undo a revocation that followed the round's close.")
 @_update_option("--erase", "erased", help="Delete the update's bytes permanently, if the genesis allows it.")
+@click.option(
+    "--investigate",
+    "investigated",
+    type=(ROUND_NUMBER, str, str),
+    metavar="ROUND MEMBER AUDITOR",
+    multiple=True,
+    help="Let the auditor unmask this update, within 30 days of its round.",
+)
 @click.option("--dismiss-dispute", "dismissed_auditors", metavar="AUDITOR", multiple=True)
 @click.option("--rollback", "rollback_round", type=ROUND_NUMBER, help="Return to this round's model.")
 @click.option("--create-task", metavar="NAME", help="Start a task from --model. It replaces --task.")
+@click.option(
+    "--privacy",
+    type=click.Choice(["masked", "plaintext"]),
+    help="Of the new task. For an existing one, masked applies from its next round on, and is permanent.",
+)
 @model_options
 @base_model_option
 @click.option(
@@ -213,6 +232,8 @@ def propose(
     model, layout, base_model = (options.pop(name) for name in ("model", "layout", "base_model"))
     if create_task is None and (model or layout or base_model):
         raise click.UsageError("--model, --layout and --base-model need --create-task")
+    if privacy := options.pop("privacy"):
+        options["parameters"] += (("privacy", privacy),)
     new_task = None
     if create_task is not None:
         new_task = NewTask(create_task, *load_pinned_model(model, layout, base_model, MAX_ELEMENT_COUNT))

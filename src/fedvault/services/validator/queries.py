@@ -12,7 +12,7 @@ from fedvault.formats import requests
 from fedvault.formats.audits import AuditsQuery
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.encoding import decode
-from fedvault.formats.governance import ConflictQuery, ErasureQuery, ProposalRecord
+from fedvault.formats.governance import ConflictQuery, ErasureQuery, InvestigationQuery, ProposalRecord
 from fedvault.formats.key_records import AuditorAccessQuery
 from fedvault.formats.notable_changes import NotableChangesQuery
 from fedvault.formats.state import (
@@ -30,6 +30,7 @@ from fedvault.ledger.chain import Ledger
 from fedvault.ledger.config_rows import find_config
 from fedvault.ledger.erasures import list_further_erasures
 from fedvault.ledger.group_keys import build_group_key_row
+from fedvault.ledger.investigations import list_investigators
 from fedvault.ledger.key_replacements import list_key_replacements
 from fedvault.ledger.masked_rows import find_masked_round
 from fedvault.ledger.proposal_conflicts import check_no_conflict
@@ -222,6 +223,8 @@ class LedgerQueries:
                 return list_further_erasures(
                     self.ledger.begin_transition(self.ledger.head), round_id, members
                 )
+            case InvestigationQuery(round_id, member):
+                return list_investigators(tables, self.ledger.head.config, round_id, member, record_count)
             case requests.GroupKeyQuery():
                 return self._read_group_keys(query)
             case requests.EvidenceQuery(first_index):
