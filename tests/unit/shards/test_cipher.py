@@ -106,3 +106,37 @@ def test_defect_in_one_slice_gives_one_error_for_every_subset(defect, stripe):
         with pytest.raises(InvalidBlobError, match="are not a valid encoding of a payload"):
             blob.decode(indexes)
     assert blob.rebuild(range(2, 6), [0]) == {0: blob.shards[0]}
+
+
+def create_delta_cipher(content_key=CONTENT_KEY):
+    return BlobCipher(CONSORTIUM_ID, encode_blob(SHAPE, 10, 4).header, content_key)
+
+
+def test_delta_opens_with_plain_aes_gcm():
+    cipher, delta = create_delta_cipher(), bytes(range(256))
+    salt = blake3(delta, key=blake3(b"fedvault/4/delta-key\0", key=CONTENT_KEY).digest()).digest()
+    key = blake3(b"fedvault/4/delta-key\0" + salt, key=CONTENT_KEY).digest()
+    associated_data = b"fedvault/1/chunk\0" + encode((CONSORTIUM_ID, cipher.header))
+    expected = salt + AESGCM(key).encrypt((2).to_bytes(12), delta, associated_data)
+    assert cipher.encrypt_delta(2, delta) == expected
+    assert cipher.decrypt_delta(2, memoryview(expected)) == delta
+
+
+def test_two_deltas_of_one_slice_share_no_key_stream():
+    first, second = (create_delta_cipher().encrypt_delta(0, bytes(255) + item) for item in (b"\0", b"\1"))
+    assert sum(left == right for left, right in zip(first, second, strict=True)) < 16
+
+
+@pytest.mark.parametrize("offset", [0, 32, -1])
+def test_changed_delta_is_refused(offset):
+    data = bytearray(create_delta_cipher().encrypt_delta(0, bytes(64)))
+    data[offset] ^= 1
+    with pytest.raises(InvalidBlobError):
+        create_delta_cipher().decrypt_delta(0, memoryview(data))
+
+
+@pytest.mark.parametrize(("content_key", "stripe"), [(CONTENT_KEY, 1), (b"\7" * 32, 0)])
+def test_delta_of_another_slice_or_model_is_refused(content_key, stripe):
+    data = create_delta_cipher(content_key).encrypt_delta(stripe, bytes(64))
+    with pytest.raises(InvalidBlobError):
+        create_delta_cipher().decrypt_delta(0, memoryview(data))
