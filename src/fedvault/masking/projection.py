@@ -6,7 +6,8 @@ probabilities 1/4, 1/2 and 1/4. Every sum is an integer that its float type repr
 the same for any BLAS library, thread count and division into slices.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from typing import TypeAlias
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
@@ -57,11 +58,15 @@ def _multiply_rows(values: NDArray[np.int32], key: bytes, first_row: int) -> NDA
     return total.astype(np.int64).astype(np.int32)
 
 
-def _batch_segments(slices: Iterable[tuple[int, Words]]) -> Iterator[tuple[NDArray[np.int32], list[range]]]:
-    """Yield rows of zero-padded segments, with the ranges of their indexes."""
+# The position of a slice in the argument, and the indexes of some of its segments.
+_Run: TypeAlias = tuple[int, range]
+
+
+def _batch_segments(slices: Iterable[tuple[int, Words]]) -> Iterator[tuple[NDArray[np.int32], list[_Run]]]:
+    """Yield rows of zero-padded segments, with the runs that they belong to."""
     batch = get_scratch("batch", _BATCH_SEGMENTS * PROJECTION_SEGMENT_WORDS, np.int32)
-    offset, ranges = 0, list[range]()
-    for start, words in slices:
+    offset, runs = 0, list[_Run]()
+    for position, (start, words) in enumerate(slices):
         if start % PROJECTION_SEGMENT_WORDS:
             raise ValueError(f"start={start}, expected a multiple of {PROJECTION_SEGMENT_WORDS}")
         while len(words):
@@ -69,12 +74,26 @@ def _batch_segments(slices: Iterable[tuple[int, Words]]) -> Iterator[tuple[NDArr
             end = offset + round_up(len(part), PROJECTION_SEGMENT_WORDS)
             batch[offset : offset + len(part)], batch[offset + len(part) : end] = part.view(np.int32), 0
             first_index, start = start // PROJECTION_SEGMENT_WORDS, start + end - offset
-            ranges.append(range(first_index, start // PROJECTION_SEGMENT_WORDS))
+            runs.append((position, range(first_index, start // PROJECTION_SEGMENT_WORDS)))
             if (offset := end) == len(batch):
-                yield batch.reshape(-1, PROJECTION_SEGMENT_WORDS), ranges
-                offset, ranges = 0, []
+                yield batch.reshape(-1, PROJECTION_SEGMENT_WORDS), runs
+                offset, runs = 0, []
     if offset:
-        yield batch[:offset].reshape(-1, PROJECTION_SEGMENT_WORDS), ranges
+        yield batch[:offset].reshape(-1, PROJECTION_SEGMENT_WORDS), runs
+
+
+def _project_runs(challenge: bytes, slices: Iterable[tuple[int, Words]]) -> Iterator[tuple[int, bytes]]:
+    """Yield the projections of the runs, each with the position of its slice."""
+    inner_key = compute_digest(Tag.INNER_PROJECTION, challenge)
+    outer_key = compute_digest(Tag.OUTER_PROJECTION, challenge)
+    for segments, runs in _batch_segments(slices):
+        inner = _multiply_rows(segments, inner_key, 0)
+        for position, indexes in runs:
+            part, inner = np.split(inner, [len(indexes)])
+            yield (
+                position,
+                _multiply_rows(part.reshape(1, -1), outer_key, indexes.start * PROJECTION_WORDS).tobytes(),
+            )
 
 
 def project_slices(challenge: bytes, slices: Iterable[tuple[int, Words]]) -> bytes:
@@ -83,15 +102,15 @@ def project_slices(challenge: bytes, slices: Iterable[tuple[int, Words]]) -> byt
     Each call expands the inner matrix, so one call for several slices costs less than one for each.
     An array may be reused once the next one is requested.
     """
-    inner_key = compute_digest(Tag.INNER_PROJECTION, challenge)
-    outer_key = compute_digest(Tag.OUTER_PROJECTION, challenge)
-    projection = np.zeros(PROJECTION_WORDS, np.int32)
-    for segments, ranges in _batch_segments(slices):
-        inner = _multiply_rows(segments, inner_key, 0)
-        for indexes in ranges:
-            part, inner = np.split(inner, [len(indexes)])
-            projection += _multiply_rows(part.reshape(1, -1), outer_key, indexes.start * PROJECTION_WORDS)[0]
-    return projection.tobytes()
+    return add_projections(projection for _, projection in _project_runs(challenge, slices))
+
+
+def project_each_slice(challenge: bytes, slices: Sequence[tuple[int, Words]]) -> list[bytes]:
+    """Return `project_slices` of each slice by itself, at the cost of one call."""
+    parts: list[list[bytes]] = [[] for _ in slices]
+    for position, projection in _project_runs(challenge, slices):
+        parts[position].append(projection)
+    return list(map(add_projections, parts))
 
 
 def add_projections(projections: Iterable[bytes]) -> bytes:

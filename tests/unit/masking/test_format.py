@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from msgspec.msgpack import encode
 
-from fedvault.masking.projection import add_projections, project_slices
+from fedvault.masking.projection import add_projections, project_each_slice, project_slices
 from fedvault.masking.sums import sum_squares
 from tests.support.masked_arithmetic import MaskedArithmetic, create_config, get_secret
 
@@ -66,7 +66,8 @@ def test_projection_is_independent_of_the_slices_and_their_order(segment_count):
     ]
     expected = project_slices(CHALLENGE, [(0, words)])
     assert project_slices(CHALLENGE, reversed(slices)) == expected
-    assert add_projections(project_slices(CHALLENGE, [item]) for item in slices) == expected
+    parts = [project_slices(CHALLENGE, [item]) for item in slices]
+    assert (add_projections(parts), project_each_slice(CHALLENGE, slices)) == (expected, parts)
 
 
 def test_square_sum_is_exact():
