@@ -11,7 +11,7 @@ from datetime import datetime
 from statistics import median
 
 from fedvault.local_cluster.bench.scenario import Conditions, run_benchmark_cluster
-from fedvault.local_cluster.bench.topology import override_aggregators
+from fedvault.local_cluster.bench.topology import override_aggregators, override_privacy
 from fedvault.local_cluster.bench.traffic import Traffic
 from fedvault.local_cluster.creation import create_default_settings
 from fedvault.local_cluster.emulation.profile import load_profile
@@ -26,8 +26,8 @@ def read_step_times(benchmark, start):
                 json.loads, benchmark.cluster.get_log_path(process.name).read_text().splitlines()
             ):
                 logged_at, words = datetime.fromisoformat(entry["time"]).timestamp(), entry["message"].split()
-                if logged_at > start and words[0] == "finished" and words[1] in STEPS:
-                    times[STEPS[words[1]]][process.name] = logged_at
+                if logged_at > start and (step := STEPS.get(" ".join(words[:2]))):
+                    times[step][process.name] = logged_at
     for index, member in enumerate(benchmark.member_times):
         for reached_at, stage in reversed(member.stages):
             for prefix, step in STEPS.items():
@@ -38,9 +38,12 @@ def read_step_times(benchmark, start):
 
 
 STEPS = {
-    "ReadInput": "read",
-    "ComputePartition": "computed",
-    "DescribeModel": "attested",
+    "finished ReadInput": "read",
+    "started FetchSeeds": "complete",
+    "started SubmitRecord": "signed",
+    "finished FetchSeeds": "seeds",
+    "finished ComputePartition": "computed",
+    "finished DescribeModel": "attested",
     "waiting for the aggregators to attest": "decided",
     "reading the model": "table",
     "waiting for the ledger to certify": "received",
@@ -77,16 +80,20 @@ def main():
     parser.add_argument("spreads", type=float, nargs="+", help="the seconds of each round's arrivals")
     parser.add_argument("--network")
     parser.add_argument("--members", type=int, default=40)
+    parser.add_argument("--privacy", choices=["masked", "plaintext"])
+    parser.add_argument("--scale", type=int, help="default: 4 with --network, or else 1")
     parser.add_argument("--aggregators")
     parser.add_argument("--aggregator-machines", type=int)
     parser.add_argument("--declare-links", action="store_true")
     options = parser.parse_args()
     os.environ["FEDVAULT_LOG_LEVEL"] = "debug"
     settings = override_aggregators(
-        create_default_settings(options.members), options.aggregators, options.aggregator_machines
+        override_privacy(create_default_settings(options.members), options.privacy),
+        options.aggregators,
+        options.aggregator_machines,
     )
     profile = options.network and load_profile(options.network)
-    conditions = Conditions(Traffic(), profile, 4 if profile else 1, options.declare_links)
+    conditions = Conditions(Traffic(), profile, options.scale or (4 if profile else 1), options.declare_links)
 
     def print_warm_up(figures):
         print(f"warm-up {figures.round_seconds:.1f}", flush=True)

@@ -40,14 +40,16 @@ def scale_words(direction, word_norm):
     return np.trunc(direction * (word_norm / np.linalg.norm(direction))).astype(np.int32)
 
 
-def mask_words(parameters, member, seeds, words, norm, projected_words=None):
+def mask_words(parameters, member, seeds, words, norm, projected_words=None, has_wrong_header=False):
     """Declare `norm`, and the projection of `projected_words`, by default `words`.
 
     The attempt is the first that a correct inspector approves, or else the last.
     """
-    masks = np.zeros(len(words), np.uint32)
-    add_masks(masks, 0, list_masks(parameters, member, seeds))
-    header = build_masked_header(len(words))
+    masks, header = np.zeros(len(words), np.uint32), build_masked_header(len(words))
+    header = header.swapcase() if has_wrong_header else header
+    step = PayloadShape(0, len(words), 4).slice_elements
+    for index, start in enumerate(range(0, len(words), step)):
+        add_masks(masks[start : start + step], index, list_masks(parameters, member, seeds))
     payload, shape = (
         header + (masks + words.view(np.uint32)).tobytes(),
         PayloadShape(len(header), len(words), 4),

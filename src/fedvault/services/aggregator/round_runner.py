@@ -232,6 +232,7 @@ class RoundRunner:
 
     async def _run_once(self, job: jobs.Job) -> None:
         try:
+            logger.debug("started %s", type(job).__name__)
             await self.run_job(job)
             logger.debug("finished %s %s", type(job).__name__, getattr(job, "slices", ""))
         except (FedvaultError, OSError) as error:

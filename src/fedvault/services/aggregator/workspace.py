@@ -14,7 +14,7 @@ from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.blobs import Blob, get_parts
 from fedvault.formats.spec import AdapterSpec, build_masked_header
 from fedvault.formats.statements import ExclusionReason
-from fedvault.masking.projection import project_slices
+from fedvault.masking.projection import project_each_slice
 from fedvault.masking.scales import SliceLayout
 from fedvault.masking.seeds import Mask
 from fedvault.masking.sums import UnmaskedSlice, unmask_slice
@@ -185,7 +185,7 @@ class Workspace:
             (self._slice_layout.locate_elements(index).start, self._get_elements(update, index))
             for index in indexes
         ]
-        projections = [project_slices(challenge, [item]) for item in slices]
+        projections = project_each_slice(challenge, slices)
         return {
             index: InputMeasurement(None, (), item) for index, item in zip(indexes, projections, strict=True)
         }
