@@ -1,0 +1,116 @@
+"""Masked rounds on the production driver: generated scenarios, each kind of liar, and planted bugs."""
+
+import pytest
+
+from fedvault.coordination import board, unmasking
+from fedvault.services.aggregator.slice_sums import MaskedSliceSum
+from fedvault.services.aggregator.worker_reads import UpdateTarget
+from tests.simulation.rounds.masked.scenario import (
+    AGGREGATOR_KINDS,
+    INSPECTOR_KINDS,
+    TRAINER_KINDS,
+    Scenario,
+    generate_scenario,
+)
+from tests.simulation.rounds.masked.simulation import Simulation
+
+GARBAGE = {
+    "trainers": {3: "garbage"},
+    "inspectors": {0: "approving", 1: "approving"},
+    "failure": "oversized_sum",
+}
+# Only the first committee gets seeds, and another one has none of its machines.
+SELECTIVE_RELEASE = Scenario(
+    10, 2, 1, inspectors={0: "selective", 1: "selective", 2: "down"}, failure="missing_seed"
+)
+
+
+def run_scenario(scenario, seed=0):
+    counters = Simulation(scenario, seed).run().counters
+    assert counters["FailureRecord" if scenario.failure else "MaskedModelRecord"] == scenario.round_count
+    return counters
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_generated_masked_rounds_are_safe_and_finish(seed):
+    run_scenario(generate_scenario(seed), seed)
+
+
+@pytest.mark.parametrize("kind", TRAINER_KINDS)
+def test_two_lying_trainers_change_only_their_own_inputs(kind):
+    run_scenario(Scenario(trainers={1: kind, 4: kind}))
+
+
+@pytest.mark.parametrize("kind", INSPECTOR_KINDS)
+def test_one_faulty_inspector_stops_no_round(kind):
+    run_scenario(Scenario(10, 2, 1, trainers={2: "garbage", 5: "absent"}, inspectors={0: kind}))
+
+
+@pytest.mark.parametrize("kind", AGGREGATOR_KINDS)
+@pytest.mark.parametrize("options", [{}, GARBAGE], ids=["valid_sum", "oversized_sum"])
+def test_two_lying_aggregators_neither_fail_nor_pass_a_sum(kind, options):
+    run_scenario(Scenario(5, 1, 1, aggregators={0: kind, 1: kind}, **options))
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        SELECTIVE_RELEASE,
+        Scenario(5, 1, 1, inspectors={0: "lost_disk", 1: "lost_disk", 2: "down"}, failure="missing_seed"),
+    ],
+    ids=["one_committee", "every_machine"],
+)
+def test_round_fails_after_the_timeout_if_seeds_are_missing(scenario):
+    run_scenario(scenario)
+
+
+def reuse_first_challenge():
+    targets, create_target = {}, UpdateTarget.from_statement
+    return lambda statement: targets.setdefault(statement.fingerprint, create_target(statement))
+
+
+def add_without_subtracting(slice_sum, terms):
+    slice_sum.values += sum(term.elements for term in terms if term.multiplier > 0)
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "value", "scenario", "expected"),
+    [
+        (unmasking.Unmasking, "is_sum_oversized", lambda *_: False, Scenario(**GARBAGE), "must fail"),
+        (
+            board,
+            "assess_masked_input",
+            lambda *_: None,
+            Scenario(trainers={0: "false_projection"}),
+            "wrong decision",
+        ),
+        (
+            UpdateTarget,
+            "from_statement",
+            reuse_first_challenge(),
+            Scenario(trainers={0: "false_announcement"}),
+            "wrong decision",
+        ),
+        (
+            MaskedSliceSum,
+            "add_terms",
+            add_without_subtracting,
+            Scenario(trainers={0: "revoking"}),
+            "false failure",
+        ),
+        (board.ReportBoard, "has_committee_without_seeds", lambda _: False, SELECTIVE_RELEASE, "no progress"),
+        (unmasking, "SEED_TIMEOUT_SECONDS", 200.0, SELECTIVE_RELEASE, "too early"),
+    ],
+    ids=[
+        "unchecked_sum",
+        "unchecked_projection",
+        "announced_challenge",
+        "no_subtraction",
+        "own_seeds_only",
+        "short_timeout",
+    ],
+)
+def test_planted_masked_bug_is_caught(monkeypatch, owner, name, value, scenario, expected):
+    monkeypatch.setattr(owner, name, value)
+    with pytest.raises(AssertionError, match=expected):
+        Simulation(scenario, 0).run()
