@@ -22,7 +22,7 @@ FIELD_GROUPS = {
     "signature": "signatures?|proof",
     "ciphertext": "wrapped_key|protection|ciphertext",
     "key": ".*_keys?",
-    "digest": ".*digests?|.*_root|fingerprint|parent|nonce",
+    "digest": ".*digests?|.*_root|.*fingerprint|parent|nonce",
     "member": "members?|proposer|organization|name|added|removed|past_readers",
     "node": "node_id|repairer_id|.*holders|.*_nodes",
     "height": ".*height",
@@ -185,7 +185,7 @@ class Mutator:
             case inspect.UnionType():
                 return self._create_value(choice(schema.types), name, is_mutation)
             case inspect.VarTupleType():
-                length = max(schema.min_length or 0, choice((0, 1, 1, 2)))
+                length = min(max(schema.min_length or 0, choice((0, 1, 1, 2))), schema.max_length or 2)
                 return tuple(self._create_value(schema.item_type, name) for _ in range(length))
             case inspect.TupleType():
                 return tuple(self._create_value(item, name) for item in schema.item_types)
@@ -205,6 +205,8 @@ class Mutator:
 
     def _list_boundary_values(self, schema):
         match schema:
+            case inspect.FloatType(gt=0):
+                return [5e-324, schema.le / 2, float(schema.le)]
             case inspect.FloatType(ge=None):
                 return [0.0, -1.0, 5e-324, 1e308, math.inf, -math.inf]
             case inspect.IntType() | inspect.FloatType():

@@ -32,7 +32,8 @@ SIGNED_VALUES = {
         Tag.EVALUATION_WITHDRAWAL,
         (item.round_id, item.member),
     ),
-    round_records.RestartRecord: lambda item: ("validator", Tag.RESTART, item.nonce),
+    round_records.RestartRecord: lambda item: ("validator", *item.get_signed_value()),
+    round_records.LogLossRecord: lambda item: ("validator", *item.get_signed_value()),
     repair.NodeStateRecord: lambda item: ("admin", Tag.NODE_STATE, item.change),
     repair.OwnNodeStateRecord: lambda item: ("storage-0", Tag.OWN_NODE_STATE, item.change),
     repair.EmptyStartRecord: lambda item: ("storage-0", Tag.EMPTY_START, (item.node_id, item.sequence)),
@@ -124,7 +125,7 @@ class Signer:
                     claim = attested.manifest.round_id, 1
                     approvals = self._sign_as_aggregator(attested.approvals, Tag.SUBSTITUTE_HOLDERS, claim)
                     attested = replace(attested, approvals=approvals)
-                return round_records.ModelRecord(attested, self._sign_receipts(blob, receipts))
+                return replace(value, attested=attested, receipts=self._sign_receipts(blob, receipts))
             case statements.AttestedManifest(manifest, items):
                 return replace(value, attestations=self._sign_as_aggregator(items, Tag.ATTESTATION, manifest))
             case round_records.AttestationEvidenceRecord(manifest, item):
@@ -135,6 +136,9 @@ class Signer:
                 return replace(value, signatures=self._sign_as_aggregator(items, Tag.EXCLUSION, claim))
             case round_records.DecisionRecord(decision, items):
                 return replace(value, signatures=self._sign_as_aggregator(items, Tag.DECISION, decision))
+            case round_records.FailureRecord(round_id, reason, items):
+                claim = self._build_failure_claim(round_id, reason)
+                return replace(value, signatures=self._sign_as_aggregator(items, Tag.ROUND_FAILURE, claim))
             case round_records.AbsenceRecord(round_number, member):
                 return self._sign_votes(value, Tag.ABSENCE, (view.state.epoch, round_number, member))
             case round_records.OverdueRecord(round_number, count):
@@ -157,6 +161,8 @@ class Signer:
                 return replace(value, signatures=self._sign_as_aggregator(items, Tag.KEY_GENERATION, claim))
             case round_records.TimedCloseRecord(round_id, epoch, is_complete):
                 return self._sign_timed_votes(value, Tag.CLOSE, epoch, round_id, is_complete)
+            case repair.ExpiringNodeLossRecord(claim):
+                return self._sign_timed_votes(value, Tag.NODE_LOSS, (claim, value.period))
             case repair.TimedNodeLossRecord(claim):
                 return self._sign_timed_votes(value, Tag.NODE_LOSS, claim)
             case round_records.CloseRecord(round_number, epoch, is_complete):
@@ -185,6 +191,10 @@ class Signer:
             case governance.RegisterValidator(endpoint):
                 return self._add_proof(value, "validator", endpoint.public_key)
         return value
+
+    def _build_failure_claim(self, round_id, reason):
+        decision = self._view.state.decision
+        return round_id, decision and decision.digest, reason
 
     def _sign_permit(self, request, round_number, node_key):
         if request.permit is None:
@@ -224,6 +234,10 @@ class Signer:
             self._sign_value("aggregator", Tag.SUBSTITUTE_HOLDERS, (report.round_id, count))
             for count, _ in enumerate(report.holder_approvals, 1)
         )
+        if failure := report.signed_failure:
+            claim = self._build_failure_claim(report.round_id, failure.reason)
+            signed = replace(failure, signature=self._sign_value("aggregator", Tag.ROUND_FAILURE, claim))
+            report = replace(report, signed_failure=signed)
         return replace(
             report, partitions=partitions, decision_signature=signature, holder_approvals=approvals
         )

@@ -3,7 +3,7 @@
 from collections import defaultdict, deque
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from fedvault.adapters.reader import build_payload
 from fedvault.consensus.messages import BlockProposal
@@ -144,6 +144,11 @@ class Templates:
         statement = replace(first.statement, fingerprint=self._generator.randbytes(32))
         return round_records.EvidenceRecord(first, replace(first, statement=statement))
 
+    def create_keyed_evidence(self) -> round_records.KeyedEvidenceRecord:
+        record = self.create_evidence()
+        key = self._view.config.members_by_name[record.first.statement.member].submit_key or bytes(32)
+        return round_records.KeyedEvidenceRecord(record.first, record.second, (key, key))
+
     def create_receipt(self) -> Receipt:
         return Receipt(self._choice(self._view.member.storage_nodes).node_id, UNSIGNED)
 
@@ -179,6 +184,9 @@ class Templates:
         view, key, nonce = self._view, self._signer.get_key("validator"), self._generator.randbytes(32)
         return create_restart_record(view.consortium_id, view.ledger.tables, view.name, key, nonce)
 
+    def create_log_loss(self) -> round_records.LogLossRecord:
+        return round_records.LogLossRecord(*astuple(self.create_restart()), self._choice((False, True)))
+
     def create_state_change(self) -> repair.NodeStateChange:
         member = self._view.member
         node = self._choice(member.storage_nodes[: self._choice((2, None))])
@@ -206,11 +214,12 @@ class Templates:
         times_ms = tuple(votes[value][index].time_ms for index in sorted(signatures))
         return value, statements.ValidatorSignatures.from_mapping(signatures), times_ms or (0,)
 
-    def create_loss_record(self) -> repair.TimedNodeLossRecord:
+    def create_loss_record(self) -> repair.ExpiringNodeLossRecord:
         node = self._choice(list(self._view.config.nodes.values()))
         claim = repair.LossClaim(node.node_id, self._view.state.epoch, node.reinstatement_count)
-        return repair.TimedNodeLossRecord(
-            *self._select_timed_votes(storage.ReportNode, storage.LossVote | None, claim)
+        return repair.ExpiringNodeLossRecord(
+            *self._select_timed_votes(storage.ReportNode, storage.LossVote | None, claim),
+            self._view.state.period,
         )
 
     def create_own_state_record(self) -> repair.OwnNodeStateRecord:

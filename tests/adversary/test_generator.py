@@ -19,13 +19,17 @@ RECORDS_THAT_NEED_OTHERS = {
     *(
         "NodeLossRecord",
         "TimedNodeLossRecord",
+        "ExpiringNodeLossRecord",
         "OwnNodeStateRecord",
         "RelocationRecord",
         "KeyGenerationRecord",
     ),
     *("AbsenceRecord", "OverdueRecord", "TickRecord", "DecisionRecord", "PartitionEvidenceRecord"),
+    *("MaskedUpdateRecord", "MaskedModelRecord", "FailureRecord"),
     # An auditor.
     *("AuditRecord", "KeyConfirmationRecord"),
+    # A version 3 ledger.
+    "Version4UpgradeRecord",
     # A version 2 ledger.
     "Version3UpgradeRecord",
     # A version 1 ledger.

@@ -43,3 +43,11 @@ def test_update_whose_call_failed_after_the_commit_is_reported(cluster):
     cluster.run_round(cluster.members[1:])
     execute_proposal(cluster, "--rollback", 0)
     assert list_outcomes(client.get_model()) == [(1, "rolled_back")]
+
+
+def test_revocation_after_a_rollback_of_an_open_round_counts_as_a_later_one(cluster):
+    client = cluster.get_client(MEMBER)
+    client.submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT)
+    execute_proposal(cluster, "--rollback", 0)
+    client.revoke_update(1, "test", timeout=TIMEOUT)
+    assert client.get_outcome(1).state == "rolled_back"

@@ -1,11 +1,8 @@
 """Known issues of the vote to close a round. 4 members need 3 updates."""
 
 from fedvault.consensus.messages import CloseVote
-from fedvault.formats.governance import SetTaskState
 from tests.known_issues.support import KnownIssueError, known_issue
-from tests.support.governance import create_approved_proposal
 from tests.support.replica_harness import ReplicaHarness
-from tests.unit.ledger.support import get_outcome
 
 DEADLINE_MS = 20_000
 IDLE_MS = 17_000
@@ -55,18 +52,3 @@ def test_idle_time_does_not_count_after_five_idle_rounds():
     assert not is_slowest_member_dropped(earlier_idle_ms=0)
     if is_slowest_member_dropped(earlier_idle_ms=IDLE_MS):
         raise KnownIssueError(f"the round closes within {LATE_MS} ms of training, of {DEADLINE_MS} ms")
-
-
-@known_issue
-def test_close_votes_from_before_a_pause_do_not_close_the_resumed_round():
-    """A lying validator completes the quorum, and submits the record only after the task has resumed."""
-    harness = create_harness()
-    harness.commit(*map(harness.create_update, range(3)))
-    harness.advance_time(2 * DEADLINE_MS)
-    (vote,) = set(harness.get_sent(CloseVote))
-    record = harness.consortium.create_close(harness.ledger.head, times_ms=[vote.time_ms] * 3)
-    for state in ("paused", "running"):
-        change = SetTaskState("default", state)
-        harness.commit(*create_approved_proposal(harness.consortium, harness.ledger.head, change))
-    if get_outcome(harness.ledger, record) == "valid":
-        raise KnownIssueError(f"the resumed round can close at once, expected a deadline of {DEADLINE_MS} ms")

@@ -7,18 +7,13 @@ import pytest
 
 from fedvault import Client, RefusedError, UnavailableError
 from fedvault.client.simultaneous_uploads import check_simultaneous_uploads
-from fedvault.formats.round_records import EvidenceRecord
-from fedvault.ledger.round_keys import MAX_KEYS_PER_ROUND
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
 from tests.known_issues.support import KnownIssueError, known_issue
-from tests.support.consortium import Consortium
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
-from tests.support.governance import create_key_rotation
 from tests.support.interrupted_submissions import CrashError, submit_until_reserved
 from tests.support.storage import delete_round_shards, locate_shards
-from tests.unit.ledger.support import get_outcome
 
 MEMBER = "member-00"
 
@@ -188,20 +183,6 @@ def test_own_loops_training_under_another_momentum_is_refused_without_the_previo
 
 
 @known_issue
-def test_requests_under_a_21st_submit_key_of_a_round_stay_evidence():
-    consortium = Consortium()
-    ledger = consortium.create_ledger()
-    for _ in range(MAX_KEYS_PER_ROUND):
-        consortium.commit(ledger, create_key_rotation(consortium, ledger.head, MEMBER, "submit"))
-    updates = [consortium.create_update(ledger.head, MEMBER, variant) for variant in range(2)]
-    record = EvidenceRecord(*(update.signed for update in updates))
-    assert [get_outcome(ledger, item) for item in (*updates, record)] == ["unauthorized"] * 2 + ["valid"]
-    consortium.commit(ledger, create_key_rotation(consortium, ledger.head, MEMBER, "submit"))
-    if get_outcome(ledger, record) != "valid":
-        raise KnownIssueError("the requests are no evidence once their key is replaced")
-
-
-@known_issue
 def test_16_bit_update_is_saved_by_round_number_while_the_parents_holders_are_down(create_cluster):
     cluster = create_cluster(storage={"data_shards": 2, "parity_shards": 1})
     parent = cluster.run_round()
@@ -214,14 +195,3 @@ def test_16_bit_update_is_saved_by_round_number_while_the_parents_holders_are_do
     except UnavailableError as error:
         cluster.get_client(MEMBER).submit_update(update, parent=parent, timeout=TIMEOUT)
         raise KnownIssueError("the submission waits for the parent") from error
-
-
-@known_issue
-def test_revocation_after_a_rollback_of_an_open_round_counts_as_a_later_one(cluster):
-    client = cluster.get_client(MEMBER)
-    client.submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT)
-    execute_proposal(cluster, "--rollback", 0)
-    assert client.get_outcome(1).state == "rolled_back"
-    client.revoke_update(1, "test", timeout=TIMEOUT)
-    if client.get_outcome(1).state == "revoked":
-        raise KnownIssueError("the revocation counts as one before the close")

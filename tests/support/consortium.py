@@ -144,6 +144,7 @@ def create_genesis(
     slice_count=1,
     privacy="plaintext",
     inspector_count=None,
+    allows_erasure=False,
 ):
     members = tuple(create_member(index) for index in range(member_count))
     min_updates = min_updates or 2 * thresholds.compute_fault_limit(member_count) + 1
@@ -179,7 +180,9 @@ def create_genesis(
     config = config.replace_tasks(inspectors=tuple(map(create_inspector, range(inspector_count))))
     added_columns = (slice_count - 1) * SEGMENT_ELEMENTS // 4
     spec = AdapterSpec("float32", (TensorSpec("layer.lora_A.weight", (4, 4 + added_columns)),), "{}")
-    return Genesis(version, name, config, spec, 192 + 16 * added_columns, create_digest("model", 0))
+    return Genesis(
+        version, name, config, spec, 192 + 16 * added_columns, create_digest("model", 0), allows_erasure
+    )
 
 
 class Consortium:

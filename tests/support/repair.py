@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import (
     EmptyStartRecord,
+    ExpiringNodeLossRecord,
     LossClaim,
     Move,
     NodeLossRecord,
@@ -53,7 +54,13 @@ def create_loss_record(consortium, snapshot, node_id, signers=None, time_ms=0):
             claim, consortium.sign_quorum(config.validator_keys, Tag.NODE_LOSS, claim, signers)
         )
     times_ms = dict.fromkeys(signers or range(len(config.validators)), time_ms)
-    return TimedNodeLossRecord(claim, *sign_timed_votes(consortium, config, Tag.NODE_LOSS, claim, times_ms))
+    if config.version == 3:
+        return TimedNodeLossRecord(
+            claim, *sign_timed_votes(consortium, config, Tag.NODE_LOSS, claim, times_ms)
+        )
+    period = snapshot.state.period
+    votes = sign_timed_votes(consortium, config, Tag.NODE_LOSS, (claim, period), times_ms)
+    return ExpiringNodeLossRecord(claim, *votes, period)
 
 
 def create_own_state_record(consortium, snapshot, node_id, state, time_ms=0):

@@ -46,6 +46,7 @@ from fedvault.formats.round_records import (
 from fedvault.formats.state import State
 from fedvault.formats.statements import CertificationRequest, SignedStatement
 from fedvault.ledger.authorization import check_sender
+from fedvault.ledger.evidence import create_evidence
 from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.prover import read_record_block
 from fedvault.ledger.rounds import ConflictError
@@ -325,9 +326,8 @@ class RecordPool:
             self._check_entry(entry)
             if entry.digest in self.entries:
                 return True
-        # Sorting gives every validator the same record.
-        first, second = sorted((first, second), key=lambda signed: signed.statement.fingerprint)
-        if entry := self.add_own_record(EvidenceRecord(first, second)):
+        record = create_evidence(self._context.consortium_id, self._context.ledger.tables, first, second)
+        if entry := self.add_own_record(record):
             self._evidence_digests[slot] = entry.digest
         return entry is not None
 

@@ -21,6 +21,7 @@ validator without a log waits for a reply from every validator that is not absen
 certificate and creates a log. An empty disk names the validators of the genesis, whatever has happened since,
 so at height 0 it also waits for a reply from a validator with a log. A finalized block survives if one of its
 q finalizers kept its log and is present and honest, or if a present and honest validator has committed it.
+The restart records of such validators end every masked round; see `ledger.recoveries`.
 """
 
 from collections.abc import Iterator
@@ -31,7 +32,13 @@ from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.simplex import Simplex
 from fedvault.consensus.voter import Voter
 from fedvault.errors import FedvaultError
-from fedvault.ledger.restarts import create_restart_record, get_restart_balance, has_restart_record
+from fedvault.formats.config import LEDGER_VERSION
+from fedvault.ledger.restarts import (
+    convert_to_log_loss,
+    create_restart_record,
+    get_restart_balance,
+    has_restart_record,
+)
 from fedvault.ledger.transition import DuplicateRecordError
 
 PROBE_INTERVAL_MS = 500
@@ -55,7 +62,7 @@ class RestartProtocol:
     ) -> None:
         self._context, self._voter, self._pool, self._nonce = context, voter, pool, nonce
         self._offline_members = offline_members
-        self._is_nonce_committed = False
+        self._is_nonce_committed = self._has_lost_log = False
         self._checked_height: int | None = None
         self.begin_epoch()
 
@@ -123,6 +130,7 @@ class RestartProtocol:
         if voter.is_log_empty and self._has_started_before():
             voter.discard_log()
             self.begin_epoch()
+        self._has_lost_log |= not voter.has_log
         if self._is_probing and self._target_view is None:
             if self._has_enough_replies():
                 self._target_view = tree.finalized_view
@@ -160,6 +168,9 @@ class RestartProtocol:
         record = create_restart_record(
             context.consortium_id, tables, member.name, context.signing_key, self._nonce
         )
+        if self._has_lost_log and head.config.version == LEDGER_VERSION:
+            is_recovery = self._offline_members is not None
+            record = convert_to_log_loss(context.consortium_id, context.signing_key, record, is_recovery)
         try:
             context.ledger.check_record(record)
         except DuplicateRecordError:
@@ -168,5 +179,5 @@ class RestartProtocol:
             if balance:
                 raise AssertionError(f"the validator's own restart record is invalid: {error}") from error
         else:
-            if balance > RESERVED_RESTARTS or not self._voter.has_log:
+            if balance > RESERVED_RESTARTS or self._has_lost_log:
                 self._pool.add_own_record(record)

@@ -114,6 +114,7 @@ class Tag(Enum):
     INNER_PROJECTION = b"fedvault/4/inner-projection\0"
     OUTER_PROJECTION = b"fedvault/4/outer-projection\0"
     INSPECTION = b"fedvault/4/inspection\0"
+    LOG_LOSS = b"fedvault/4/log-loss\0"
     ROUND_FAILURE = b"fedvault/4/round-failure\0"
     DELTA_KEY = b"fedvault/4/delta-key\0"
     SEED_STORAGE = b"fedvault/4/seed-storage\0"

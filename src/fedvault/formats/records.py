@@ -1,5 +1,7 @@
 """The union of all ledger records."""
 
+import re
+from functools import cache
 from typing import TypeAlias, get_args
 
 from fedvault.formats.audits import AuditRecord
@@ -9,6 +11,7 @@ from fedvault.formats.governance import GovernanceRecord
 from fedvault.formats.key_records import KeyConfirmationRecord, KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.repair import (
     EmptyStartRecord,
+    ExpiringNodeLossRecord,
     NodeLossRecord,
     NodeStateRecord,
     OwnNodeStateRecord,
@@ -24,6 +27,8 @@ from fedvault.formats.round_records import (
     EvidenceRecord,
     ExclusionRecord,
     FailureRecord,
+    KeyedEvidenceRecord,
+    LogLossRecord,
     MaskedModelRecord,
     MaskedUpdateRecord,
     ModelRecord,
@@ -53,6 +58,7 @@ Record: TypeAlias = (
     | MaskedModelRecord
     | FailureRecord
     | EvidenceRecord
+    | KeyedEvidenceRecord
     | AttestationEvidenceRecord
     | PartitionEvidenceRecord
     | TickRecord
@@ -60,9 +66,11 @@ Record: TypeAlias = (
     | EvaluationWithdrawalRecord
     | AuditRecord
     | RestartRecord
+    | LogLossRecord
     | NodeStateRecord
     | NodeLossRecord
     | TimedNodeLossRecord
+    | ExpiringNodeLossRecord
     | OwnNodeStateRecord
     | EmptyStartRecord
     | RelocationRecord
@@ -77,8 +85,9 @@ Record: TypeAlias = (
 UPGRADE_TYPES = (UpgradeRecord, Version3UpgradeRecord, Version4UpgradeRecord)
 
 
+@cache
 def _get_type_kind(record_type: type[Record]) -> str:
-    return str(record_type.__struct_config__.tag).removeprefix("timed_").removeprefix("masked_")
+    return re.sub("^(expiring|keyed|masked|timed)_", "", str(record_type.__struct_config__.tag))
 
 
 RECORD_KINDS = sorted(set(map(_get_type_kind, get_args(Record))))
@@ -89,7 +98,7 @@ def compute_record_digest(record: Record) -> bytes:
 
 
 def get_record_kind(record: Record) -> str:
-    """Return the record's tag. A timed or masked record has the kind of the record that it extends."""
+    """Return the record's tag, without the prefix of a record that extends another."""
     return _get_type_kind(type(record))
 
 

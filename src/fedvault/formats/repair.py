@@ -73,6 +73,15 @@ class TimedNodeLossRecord(NodeLossRecord, frozen=True, tag="timed_node_loss"):
         return median_low(self.times_ms)
 
 
+class ExpiringNodeLossRecord(TimedNodeLossRecord, frozen=True, tag="expiring_node_loss"):
+    """Version 4's loss record. Each validator signs ((claim, period), its Unix time in `times_ms`).
+
+    It is valid in `period` and in the next one, so votes from separate outages form no quorum.
+    """
+
+    period: Unsigned
+
+
 class OwnNodeStateRecord(Struct, frozen=True, tag="own_node_state"):
     """The record with which a storage node declares itself lost, or reinstates itself.
 

@@ -7,7 +7,7 @@ from typing import Annotated, Literal, TypeAlias
 from msgspec import Meta
 
 from fedvault.formats.blobs import MAX_SHARD_COUNT, Receipt
-from fedvault.formats.encoding import Digest, Name, Signature, Struct, Text, Unsigned
+from fedvault.formats.encoding import Digest, Name, PublicKey, Signature, Struct, Tag, Text, Unsigned
 from fedvault.formats.masking import ReleasedSeeds
 from fedvault.formats.round_ids import RoundId, RoundScoped
 from fedvault.formats.statements import (
@@ -164,6 +164,12 @@ class EvidenceRecord(Struct, frozen=True, tag="evidence"):
     second: SignedStatement | CertificationRequest | ComparedRequest
 
 
+class KeyedEvidenceRecord(EvidenceRecord, frozen=True, tag="keyed_evidence"):
+    """Evidence that names the submit keys of its requests, for a member with too many keys to try each."""
+
+    keys: tuple[PublicKey, PublicKey]
+
+
 class AttestationEvidenceRecord(Struct, frozen=True, tag="attestation_evidence"):
     """An attestation that names the same exclusion records as the certified manifest, and differs from it."""
 
@@ -207,3 +213,18 @@ class RestartRecord(Struct, frozen=True, tag="restart"):
     member: Name
     nonce: Digest
     signature: Signature
+
+    def get_signed_value(self) -> tuple[Tag, object]:
+        return Tag.RESTART, self.nonce
+
+
+class LogLossRecord(RestartRecord, frozen=True, tag="log_loss"):
+    """The restart record of a validator without a vote log. It signs (nonce, is_recovery) with tag LOG_LOSS.
+
+    With `is_recovery`, its operator has run `validator recover`.
+    """
+
+    is_recovery: bool
+
+    def get_signed_value(self) -> tuple[Tag, object]:
+        return Tag.LOG_LOSS, (self.nonce, self.is_recovery)

@@ -60,14 +60,14 @@ class RoundState(RoundScoped, frozen=True):
     def find_update(self, member: str) -> UpdateEntry | None:
         return next((entry for entry in self.updates if entry.member == member), None)
 
+    def is_revocation_final(self, entry: UpdateEntry) -> bool:
+        """Return whether `entry` was revoked while the round was open. No annulment changes that."""
+        last_index = self.close_index or self.end_index
+        return entry.revoked_index is not None and (last_index is None or entry.revoked_index <= last_index)
+
     def get_input_set(self) -> list[UpdateEntry]:
-        """Return the certificates with no revocation before the close, sorted by member."""
-        inputs = [
-            entry
-            for entry in self.updates
-            if entry.revoked_index is None
-            or (self.close_index is not None and entry.revoked_index > self.close_index)
-        ]
+        """Return the certificates that were not revoked while the round was open, sorted by member."""
+        inputs = [entry for entry in self.updates if not self.is_revocation_final(entry)]
         return sorted(inputs, key=lambda entry: entry.member)
 
 
@@ -127,6 +127,13 @@ class DecisionLink(Struct, frozen=True):
     digest: Digest
 
 
+class LogLoss(RoundScoped, frozen=True):
+    """A LogLossRecord of `member` during a masked round."""
+
+    member: Name
+    is_recovery: bool
+
+
 class TaskState(Struct, frozen=True):
     """The fields of State of which each task has its own."""
 
@@ -153,6 +160,7 @@ class State(Struct, frozen=True):
     the time of the task's latest close record, so the state after a model record has that model's time.
     `overdue_rounds` has an entry for each `overdue` record of any task's current round.
     `masked_rounds` has an entry for each task whose current round is masked, sorted by task.
+    `log_losses` has the distinct entries of those rounds, in commit order.
     """
 
     epoch: Unsigned
@@ -172,6 +180,7 @@ class State(Struct, frozen=True):
     last_close_ms: Unsigned | None = None
     overdue_rounds: tuple[RoundId, ...] = ()
     masked_rounds: tuple[MaskedRound, ...] = ()
+    log_losses: tuple[LogLoss, ...] = ()
 
     @property
     def task(self) -> str:

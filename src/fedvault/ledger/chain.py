@@ -24,11 +24,11 @@ from fedvault.ledger.group_keys import put_group_keys
 from fedvault.ledger.heads import ChainHead, create_head
 from fedvault.ledger.rules import apply_record
 from fedvault.ledger.store import LedgerStore
-from fedvault.ledger.tables import Table, Tables, ValueReader, build_key
+from fedvault.ledger.tables import Table, Tables, ValueReader, build_key, select_rows
 from fedvault.ledger.transition import Transition
 from fedvault.ledger.upgrades import check_upgraded
 
-# A prefetch must return every row. This is the largest limit that SQLite accepts.
+# A scan must return every row. This is the largest limit that SQLite accepts.
 _MAX_SCAN_ROWS = 2**63 - 1
 
 
@@ -74,7 +74,7 @@ class Ledger:
 
     def __init__(self, genesis: Genesis, store: LedgerStore) -> None:
         self.genesis, self.store = genesis, store
-        self.tables = Tables(store.read_value, partial(self._prefetch_values, None))
+        self.tables = Tables(store.read_value, partial(self._scan_values, None))
         checkpoint = decode(store.read_checkpoint() or self._store_genesis(), Checkpoint)
         block, state = self.read_block(checkpoint.height), checkpoint.state
         if self.read_block(0).header != proofs.create_genesis_header(genesis):
@@ -131,15 +131,17 @@ class Ledger:
             raise IntegrityError(f"the ledger database lacks history node {index} of level {level}")
         return node
 
-    def _prefetch_values(self, snapshot: Snapshot | None, prefix: bytes) -> ValueReader:
+    def _scan_values(self, snapshot: Snapshot | None, prefix: bytes) -> dict[bytes, bytes]:
+        uncommitted: dict[bytes, bytes] = {}
+        while snapshot is not None:
+            uncommitted, snapshot = select_rows(snapshot.writes, prefix) | uncommitted, snapshot.parent
         # UTF-8 text has no byte 0xff.
-        rows = dict(self.store.scan_values(prefix, prefix + b"\xff", _MAX_SCAN_ROWS))
-        return partial(_read_value, snapshot, rows.get)
+        return dict(self.store.scan_values(prefix, prefix + b"\xff", _MAX_SCAN_ROWS)) | uncommitted
 
     def open_tables(self, snapshot: Snapshot) -> Tables:
         """Return the tables after `snapshot`, for one child block."""
         read_value = partial(_read_value, snapshot, self.store.read_value)
-        return Tables(read_value, partial(self._prefetch_values, snapshot))
+        return Tables(read_value, partial(self._scan_values, snapshot))
 
     def begin_transition(self, parent: Snapshot) -> Transition:
         return executor.begin_transition(self.genesis, parent, self.open_tables(parent))

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from fedvault.errors import RefusedError
-from fedvault.formats.config import Config
+from fedvault.formats.encoding import decode
 from fedvault.formats.state import FingerprintEntry, RoundState
 from fedvault.ledger.authorization import RETRAINING_ADVICE
 from fedvault.ledger.tables import Table, Tables, build_key
@@ -28,25 +28,20 @@ def record_use(tables: Tables, fingerprint: bytes, use: FingerprintEntry) -> Non
         tables.put(key, replace(use, is_revoked=False))
 
 
-def _iterate_uses(
-    tables: Tables, config: Config, task: str, fingerprint: bytes
-) -> Iterator[FingerprintEntry]:
+def _iterate_uses(tables: Tables, task: str, fingerprint: bytes) -> Iterator[FingerprintEntry]:
     """Yield the task's first use, and each member's last one, which is all that version 2 has recorded."""
     if use := tables.get(_build_use_key(fingerprint, task), FingerprintEntry):
         yield use
-    # With a database read for each member, a block of 200 updates outlasts any view timeout (journal/1581).
-    member_rows = Tables(tables.prefetch_values(build_key(Table.FINGERPRINT, fingerprint)))
-    for member in config.members:
-        use = member_rows.get(build_key(Table.FINGERPRINT, fingerprint, member.name), FingerprintEntry)
-        if use and use.task == task:
+    for _, value in sorted(tables.scan_values(build_key(Table.FINGERPRINT, fingerprint)).items()):
+        if (use := decode(value, FingerprintEntry)).task == task:
             yield use
 
 
-def check_no_copy(tables: Tables, config: Config, round_state: RoundState, fingerprint: bytes) -> None:
+def check_no_copy(tables: Tables, round_state: RoundState, fingerprint: bytes) -> None:
     """Raise RefusedError if the update was an input of a model, or existed before the round's parent."""
     if (parent := round_state.parent) is None:
         return
-    for use in _iterate_uses(tables, config, round_state.task, fingerprint):
+    for use in _iterate_uses(tables, round_state.task, fingerprint):
         if use.is_disclosed:
             cause = f"became an input of a model; {RETRAINING_ADVICE}"
         elif use.round_number <= parent.round_number and use.parent != parent.fingerprint:

@@ -10,10 +10,10 @@ from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.governance import Change, EraseUpdate
 from fedvault.formats.round_ids import RoundId, build_round_id
-from fedvault.formats.state import FingerprintEntry, UpdateEntry
+from fedvault.formats.state import UpdateEntry
+from fedvault.ledger.adapter_uses import find_adapter_fingerprint, find_use
 from fedvault.ledger.revocations import find_blob
 from fedvault.ledger.risks import compute_max_hidden_weight, map_input_weights
-from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition
 
 
@@ -27,8 +27,7 @@ def _map_model_inputs(transition: Transition, round_id: RoundId) -> dict[str, in
         if config.version == 1:
             has_model = find_blob(transition, round_id, MODEL_MEMBER) is not None
             return has_model and entry.member not in round_state.unreadable_members
-        key = build_key(Table.FINGERPRINT, entry.fingerprint, entry.member)
-        usage = transition.tables.get(key, FingerprintEntry)
+        usage = find_use(transition.tables, entry.member, entry.fingerprint)
         return usage is not None and usage.is_disclosed and usage.round_id == round_id
 
     return map_input_weights(config, (item.member for item in round_state.get_input_set() if is_input(item)))
@@ -86,14 +85,23 @@ def check_copies_erased(transition: Transition, changes: Iterable[Change]) -> No
         if isinstance(item, EraseUpdate)
     }
     for (member, fingerprint), header in headers.items():
-        latest = transition.tables.get(build_key(Table.FINGERPRINT, fingerprint, member), FingerprintEntry)
+        adapter_fingerprint = find_adapter_fingerprint(transition.tables, member, fingerprint)
+        latest = find_use(transition.tables, member, adapter_fingerprint)
         erased_round = transition.find_round(header.round_id)
         assert latest and erased_round and erased_round.parent
         for number in range(erased_round.parent.round_number + 1, latest.round_number + 1):
             entry = find_blob(transition, round_id := build_round_id(header.task, number), member)
-            if entry and entry.fingerprint == fingerprint and not entry.is_erased:
+            if entry is None or entry.is_erased:
+                continue
+            if entry.fingerprint == fingerprint:
                 raise RefusedError(
                     f"round {round_id} has also certified update {fingerprint.hex()} of {member!r}; revoke "
                     "it, which prevents further copies, and propose the erasure again",
+                    "conflict",
+                )
+            if find_adapter_fingerprint(transition.tables, member, entry.fingerprint) == adapter_fingerprint:
+                raise RefusedError(
+                    f"round {round_id} has the same adapter of {member!r} under other masks; also erase that "
+                    "update, and list the later one first",
                     "conflict",
                 )

@@ -11,12 +11,18 @@ from msgspec.structs import replace
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.round_ids import RoundId
-from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord, PartitionEvidenceRecord
+from fedvault.formats.round_records import (
+    AttestationEvidenceRecord,
+    EvidenceRecord,
+    KeyedEvidenceRecord,
+    PartitionEvidenceRecord,
+)
+from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.state import EvidenceEntry
-from fedvault.formats.statements import CertificationRequest, Manifest
+from fedvault.formats.statements import CertificationRequest, Manifest, SignedStatement
 from fedvault.ledger.authorization import check_aggregator_signatures
-from fedvault.ledger.round_keys import KeyName, find_signing_key, read_round_keys
-from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.round_keys import MAX_KEYS_PER_ROUND, KeyName, find_signing_key, read_round_keys
+from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import Transition
 
 
@@ -64,13 +70,17 @@ def record_wrong_attestation(
 
 
 def _list_accused_keys(
-    transition: Transition, round_id: RoundId, name: str, key_name: KeyName
+    transition: Transition,
+    round_id: RoundId,
+    name: str,
+    key_name: KeyName,
+    max_count: int | None = MAX_KEYS_PER_ROUND,
 ) -> list[bytes | None]:
-    """Return the current key and, for a round that began under version 3, every key of that round."""
+    """Return the current key and, unless the round began before version 3, `max_count` of its keys."""
     keys = [find_signing_key(transition.config.members_by_name.get(name), key_name)]
     if (round_config := transition.find_round_config(round_id)) and round_config.version > 2:
         keys.append(find_signing_key(round_config.members_by_name.get(name), key_name))
-        keys += read_round_keys(transition.tables, round_id, name, key_name)
+        keys += read_round_keys(transition.tables, round_id, name, key_name)[:max_count]
     return list(dict.fromkeys(keys))
 
 
@@ -78,9 +88,31 @@ def apply_evidence(transition: Transition, record: EvidenceRecord) -> None:
     if not all(isinstance(signed, CertificationRequest) for signed in (record.first, record.second)):
         raise InvalidInputError("an upload authorization is no evidence; expected two certification requests")
     statement = record.first.statement
-    record_conflict(
-        transition, record, _list_accused_keys(transition, statement.round_id, statement.member, "submit")
-    )
+    subject = statement.round_id, statement.member
+    if isinstance(record, KeyedEvidenceRecord):
+        keys = _list_accused_keys(transition, *subject, "submit", None)
+        record_conflict(transition, record, [key for key in record.keys if key in keys])
+    else:
+        record_conflict(transition, record, _list_accused_keys(transition, *subject, "submit"))
+
+
+def create_evidence(
+    consortium_id: bytes, tables: Tables, first: SignedStatement, second: SignedStatement
+) -> EvidenceRecord:
+    """Return the record of two conflicting requests. Every validator creates the same one from them."""
+    first, second = sorted((first, second), key=lambda signed: signed.statement.fingerprint)
+    keys = read_round_keys(tables, first.statement.round_id, first.statement.member, "submit")
+
+    def find_key(signed: SignedStatement) -> bytes | None:
+        tag, value = signed.get_signed_value()
+        matches = (
+            key for key in keys[::-1] if is_signature_valid(key, tag, consortium_id, value, signed.signature)
+        )
+        return next(matches, None)
+
+    if len(keys) > MAX_KEYS_PER_ROUND and (first_key := find_key(first)) and (second_key := find_key(second)):
+        return KeyedEvidenceRecord(first, second, (first_key, second_key))
+    return EvidenceRecord(first, second)
 
 
 def _check_disputed_manifest(transition: Transition, manifest: Manifest) -> None:

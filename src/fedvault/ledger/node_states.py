@@ -13,6 +13,7 @@ from fedvault.formats.config import Config, Declarer, LossHistory, Member, Stora
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import (
     EmptyStartRecord,
+    ExpiringNodeLossRecord,
     LossClaim,
     NodeLossRecord,
     NodeState,
@@ -216,10 +217,16 @@ def apply_node_loss(transition: Transition, record: NodeLossRecord) -> None:
     transition.claim_unique(0, f"node_loss/{claim.node_id}/{claim.sequence}{suffix}")
     if claim != create_loss_claim(config, transition.state.epoch, claim.node_id):
         raise RefusedError(f"the votes against node {claim.node_id} are outdated", "replay")
-    values: list[object] = [claim] * len(record.votes.signers)
+    value: object = claim
+    if isinstance(record, ExpiringNodeLossRecord):
+        value, period = (claim, record.period), transition.state.period
+        if period not in (record.period, record.period + 1):
+            message = f"the votes against node {claim.node_id} are from period {record.period}, not {period}"
+            raise RefusedError(message, "replay")
+    values = [value] * len(record.votes.signers)
     history = None
     if isinstance(record, TimedNodeLossRecord):
-        values = [(claim, time_ms) for time_ms in record.times_ms]
+        values = [(value, time_ms) for time_ms in record.times_ms]
         history = _compute_history(config, config.nodes[claim.node_id], "validators", record.time_ms)
     _check_votes(transition, Tag.NODE_LOSS, values, record.votes)
     transition.put_config(_replace_node_state(config, claim.node_id, "lost", history))

@@ -6,7 +6,7 @@ records of a validator's earlier starts, which anyone may have kept, could other
 
 from fedvault.errors import RefusedError
 from fedvault.formats.encoding import Tag
-from fedvault.formats.round_records import RestartRecord
+from fedvault.formats.round_records import LogLossRecord, RestartRecord
 from fedvault.formats.signatures import SigningKey
 from fedvault.ledger.budgets import RESTARTS
 from fedvault.ledger.tables import Tables
@@ -39,11 +39,18 @@ def create_restart_record(
     return RestartRecord(member_name, nonce, key.sign(Tag.RESTART, consortium_id, nonce))
 
 
+def convert_to_log_loss(
+    consortium_id: bytes, key: SigningKey, record: RestartRecord, is_recovery: bool
+) -> LogLossRecord:
+    signature = key.sign(Tag.LOG_LOSS, consortium_id, (record.nonce, is_recovery))
+    return LogLossRecord(record.member, record.nonce, signature, is_recovery)
+
+
 def _claim_nonce(transition: Transition, record: RestartRecord, nonce: bytes) -> bytes:
     """Return the validator key that signed `record`."""
     if (endpoint := transition.config.validator_endpoints.get(record.member)) is None:
         raise RefusedError(f"{record.member!r} has no validator", "unauthorized")
-    transition.check_signature([endpoint.public_key], Tag.RESTART, record.nonce, record.signature)
+    transition.check_signature([endpoint.public_key], *record.get_signed_value(), record.signature)
     transition.claim_unique(0, f"restart/{nonce.hex()}/{record.member}")
     return endpoint.public_key
 

@@ -88,10 +88,7 @@ def find_revocation_index(entries: Iterable[RevocationEntry], member: str, finge
     return entry.ledger_index if entry else None
 
 
-def is_revocation_final(round_state: RoundState, entry: UpdateEntry) -> bool:
-    """Return whether `entry` was revoked while its round was open. No annulment changes that round."""
-    last_index = round_state.close_index or round_state.end_index
-    return entry.revoked_index is not None and (last_index is None or entry.revoked_index <= last_index)
+is_revocation_final = RoundState.is_revocation_final
 
 
 def find_revoked_index(
@@ -101,7 +98,7 @@ def find_revoked_index(
 
     `entries` is newest first, and has those since the certificate.
     """
-    if is_revocation_final(round_state, entry):
+    if round_state.is_revocation_final(entry):
         return entry.revoked_index
     return find_revocation_index(entries, entry.member, entry.fingerprint)
 

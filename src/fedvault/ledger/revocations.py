@@ -11,7 +11,7 @@ from fedvault.formats.round_ids import RoundId, build_round_id
 from fedvault.formats.round_records import Revocation, RevocationRecord
 from fedvault.formats.state import BlobEntry, FingerprintEntry, RetractionKind, RoundState, UpdateEntry
 from fedvault.ledger.adapter_uses import find_adapter_fingerprint, find_use, mark_use
-from fedvault.ledger.retractions import append_revocation, get_annulment_prefix, is_revocation_final
+from fedvault.ledger.retractions import append_revocation, get_annulment_prefix
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Transition
 
@@ -85,7 +85,7 @@ def _is_mark_annulled(transition: Transition, round_state: RoundState, revocatio
     return (
         transition.config.version > 2
         and round_state.end_index is not None
-        and not is_revocation_final(round_state, _get_update(round_state, revocation))
+        and not round_state.is_revocation_final(_get_update(round_state, revocation))
         and not (transition.has_history and usage and usage.is_revoked)
     )
 
@@ -181,7 +181,10 @@ def annul_revocation(transition: Transition, change: AnnulRevocation, reason: st
     assert round_state
     if entry.revoked_index is None and not is_update_revoked:
         raise RefusedError(f"{subject} in round {round_id} is not revoked", "not_found")
-    if entry not in round_state.get_input_set():
+    # Before version 4, the end of a round that had not closed made every later revocation final too.
+    if (
+        round_state if transition.config.version > 3 else replace(round_state, end_index=None)
+    ).is_revocation_final(entry):
         raise RefusedError(
             f"{subject} was revoked before round {round_state.round_id} closed, which is final"
         )

@@ -6,14 +6,13 @@ The round's config has the only key, unless the member has replaced it. A row th
 from collections.abc import Sequence
 from typing import Literal, TypeAlias, get_args
 
-from fedvault.errors import RefusedError
 from fedvault.formats.config import Config, Member
 from fedvault.formats.round_ids import RoundId
 from fedvault.ledger.tables import Table, Tables, build_key
 
 KeyName: TypeAlias = Literal["submit", "aggregator"]
 
-# Evidence names no key, so this bounds the signature checks of one record.
+# Evidence that names no key is checked against this many of a round's keys.
 MAX_KEYS_PER_ROUND = 20
 
 
@@ -44,16 +43,4 @@ def record_replaced_keys(
             for round_id in round_ids if old_key != new_key else ():
                 keys = [*read_round_keys(tables, round_id, member.name, key_name), old_key, new_key]
                 distinct_keys = list(dict.fromkeys(filter(None, keys)))
-                tables.put(
-                    _build_row_key(round_id, member.name, key_name), distinct_keys[:MAX_KEYS_PER_ROUND]
-                )
-
-
-def check_submit_key_count(tables: Tables, round_id: RoundId, member: Member) -> None:
-    """Raise RefusedError if an update under the member's submit key could escape evidence."""
-    keys = read_round_keys(tables, round_id, member.name, "submit")
-    if keys and member.submit_key not in keys:
-        raise RefusedError(
-            f"{member.name!r} has had over {MAX_KEYS_PER_ROUND} submit keys during round {round_id}; "
-            "it can submit again in the next round"
-        )
+                tables.put(_build_row_key(round_id, member.name, key_name), distinct_keys)

@@ -21,7 +21,6 @@ from fedvault.formats.statements import CertificationRequest, PublishedManifest
 from fedvault.ledger import authorization, copies
 from fedvault.ledger.adapter_uses import find_use, put_use
 from fedvault.ledger.proofs import verify_votes
-from fedvault.ledger.round_keys import check_submit_key_count
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import DuplicateRecordError, Transition
 
@@ -61,14 +60,11 @@ def certify_update(transition: Transition, record: UpdateRecord) -> None:
         raise ConflictError(member, statement.round_id, existing.ledger_index)
     authorization.check_statement(transition.genesis, round_state, transition.round_config, statement)
     authorization.check_running(transition.config)
-    if transition.has_history:
-        # A partial row can be full without the round's first keys, and would refuse a valid update.
-        check_submit_key_count(tables, statement.round_id, transition.config.members_by_name[member])
     has_copy_rules = transition.config.version > 2 and not statement.masking
     if earlier := find_use(tables, member, statement.adapter_fingerprint):
         authorization.check_replay(earlier, transition.state, member, statement.adapter_fingerprint)
     if has_copy_rules:
-        copies.check_no_copy(tables, transition.config, round_state, fingerprint)
+        copies.check_no_copy(tables, round_state, fingerprint)
     use = put_use(tables, statement)
     if has_copy_rules:
         copies.record_use(tables, fingerprint, use)

@@ -12,6 +12,7 @@ from fedvault.formats.key_records import KeyConfirmationRecord, KeyGenerationRec
 from fedvault.formats.records import Record, get_record_kind, get_record_round
 from fedvault.formats.repair import (
     EmptyStartRecord,
+    ExpiringNodeLossRecord,
     NodeStateRecord,
     OwnNodeStateRecord,
     RelocationRecord,
@@ -29,6 +30,7 @@ from fedvault.ledger import (
     masked_rounds,
     node_states,
     notable_changes,
+    recoveries,
     repair,
     restarts,
     revocations,
@@ -69,7 +71,6 @@ _VERSION_2_KINDS: dict[type, Rule] = {
 _VERSION_3_KINDS: dict[type, Rule] = {
     EvaluationWithdrawalRecord: evaluations.apply_withdrawal,
     KeyConfirmationRecord: auditor_access.apply_key_confirmation,
-    TimedNodeLossRecord: node_states.apply_node_loss,
     OwnNodeStateRecord: node_states.apply_own_node_state,
     EmptyStartRecord: node_states.apply_empty_start,
     round_records.OverdueRecord: decisions.apply_overdue,
@@ -82,6 +83,9 @@ _VERSION_4_KINDS: dict[type, Rule] = {
     round_records.ModelRecord: masked_rounds.apply_model,
     round_records.MaskedModelRecord: masked_rounds.apply_model,
     round_records.FailureRecord: masked_rounds.apply_failure,
+    round_records.KeyedEvidenceRecord: evidence.apply_evidence,
+    round_records.LogLossRecord: recoveries.apply_log_loss,
+    ExpiringNodeLossRecord: node_states.apply_node_loss,
 }
 _ALL_VERSION_2_RULES = _VERSION_1_KINDS | _VERSION_2_KINDS | VERSION_2_RULES
 RULES_BY_VERSION: dict[int, dict[type, Rule]] = {

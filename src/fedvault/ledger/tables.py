@@ -9,6 +9,7 @@ from fedvault.formats.round_ids import TaskRound
 
 T = TypeVar("T")
 ValueReader: TypeAlias = Callable[[bytes], bytes | None]
+ValueScanner: TypeAlias = Callable[[bytes], dict[bytes, bytes]]
 
 
 @unique
@@ -72,26 +73,26 @@ def build_end_key(table: Table) -> bytes:
     return bytes([table.value[0] + 1])
 
 
+def select_rows(rows: dict[bytes, bytes], prefix: bytes) -> dict[bytes, bytes]:
+    return {key: rows[key] for key in rows if key.startswith(prefix)}
+
+
 class Tables:
     """Typed access to `read_value`, with the changes collected in `writes`.
 
-    `prefetch_values(prefix)` returns an equivalent of `read_value` for the keys that are `prefix` and a text.
+    `scan_values(prefix)` returns the rows of `read_value` whose keys are `prefix` and a text.
     """
 
-    def __init__(
-        self, read_value: ValueReader, prefetch_values: Callable[[bytes], ValueReader] | None = None
-    ) -> None:
-        self._read_value, self._prefetch_values = read_value, prefetch_values
+    def __init__(self, read_value: ValueReader, scan_values: ValueScanner | None = None) -> None:
+        self._read_value, self._scan_values = read_value, scan_values
         self.writes: dict[bytes, bytes] = {}
 
     def create_overlay(self) -> Self:
         """Return tables that read through these, and keep their own writes."""
-        return type(self)(self.read_value, self.prefetch_values)
+        return type(self)(self.read_value, self.scan_values)
 
-    def prefetch_values(self, prefix: bytes) -> ValueReader:
-        """Return a reader of the keys that are `prefix` and a text. It is valid until the next commit."""
-        read_value = self._prefetch_values(prefix) if self._prefetch_values else self._read_value
-        return lambda key: self.writes.get(key) or read_value(key)
+    def scan_values(self, prefix: bytes) -> dict[bytes, bytes]:
+        return (self._scan_values(prefix) if self._scan_values else {}) | select_rows(self.writes, prefix)
 
     def read_value(self, key: bytes) -> bytes | None:
         return self.writes.get(key) or self._read_value(key)

@@ -22,7 +22,7 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.network.certificate import PUBLIC_KEY_PREFIX, encode_certificate
 
 # ALPN names, most preferred first.
-PROTOCOL_VERSIONS = (b"fedvault/3",)
+PROTOCOL_VERSIONS = (b"fedvault/4",)
 RECORD_BYTES = 16 << 10
 # The header, the content type and the authentication tag of a record.
 RECORD_OVERHEAD_BYTES = 22

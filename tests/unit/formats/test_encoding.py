@@ -29,7 +29,7 @@ ENCODED_TYPES = [
     if isinstance(value, type) and issubclass(value, Struct | Document) and value.__module__ == module.name
 ]
 # The index of the first tag of each ledger version.
-FIRST_TAG_INDEXES = (0, 36, 59)
+FIRST_TAG_INDEXES = (0, 36, 59, 71)
 
 
 def test_tags_are_versioned_distinct_and_prefix_free():
@@ -105,7 +105,9 @@ def generate_value(info, generator):
         case inspect.IntType():
             return generator.choice([info.ge or 0, info.le or 1])
         case inspect.FloatType():
-            return float(generator.choice([info.ge or 0, info.le or 0.5]))
+            return float(
+                generator.choice([info.ge or 0, info.le or 0.5] if info.gt is None else [0.25, info.le])
+            )
         case inspect.BytesType():
             return generator.randbytes(info.min_length or 3)
         case inspect.StrType():
@@ -113,7 +115,7 @@ def generate_value(info, generator):
         case inspect.BoolType():
             return generator.random() < 0.5
         case inspect.VarTupleType() | inspect.ListType():
-            count = (info.min_length or 0) + generator.randrange(2)
+            count = min((info.min_length or 0) + generator.randrange(2), info.max_length or 2**53)
             items = [generate_value(info.item_type, generator) for _ in range(count)]
             return items if isinstance(info, inspect.ListType) else tuple(items)
         case inspect.TupleType():

@@ -6,7 +6,6 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import list_holders
 from fedvault.formats.statements import sign_statement
 from fedvault.ledger.rules import apply_record
-from fedvault.ledger.tables import Tables
 from fedvault.ledger.transition import DuplicateRecordError, Transition
 from tests.support.consortium import get_key
 
@@ -17,7 +16,7 @@ MEMBER = MEMBERS[0]
 def get_outcome(ledger, record):
     """Return "valid", "duplicate" or the error code; a refused record must leave no trace."""
     head = ledger.head
-    tables = Tables(ledger.store.read_value)
+    tables = ledger.open_tables(head)
     transition = Transition(
         ledger.genesis, head.header.height + 1, head.state, head.config, head.round_configs, tables
     )

@@ -33,7 +33,7 @@ def check_records(ledger, updates):
 def check_reservations(ledger, updates):
     head = ledger.head
     for update in updates:
-        check_no_copy(ledger.tables, head.config, head.state.round, update.signed.statement.fingerprint)
+        check_no_copy(ledger.tables, head.state.round, update.signed.statement.fingerprint)
 
 
 def count_reads(member_count, run_check):
@@ -50,7 +50,7 @@ def test_read_count_does_not_grow_with_the_members(run_check):
     assert count_reads(40, run_check) == count_reads(UPDATE_COUNT, run_check) > 0
 
 
-def test_prefetched_rows_include_the_database_and_every_uncommitted_write(tmp_path):
+def test_scanned_rows_include_the_database_and_every_uncommitted_write(tmp_path):
     consortium = Consortium(7)
     with closing(LedgerDatabase(tmp_path / "ledger.db")) as database:
         database.verify_history()
@@ -63,7 +63,7 @@ def test_prefetched_rows_include_the_database_and_every_uncommitted_write(tmp_pa
         overlay, keys = tables.create_overlay(), [build_key(Table.FINGERPRINT, FINGERPRINT, n) for n in names]
         tables.put(keys[4], "in the block")
         overlay.put(keys[1], "replaced by the record")
-        read_value = overlay.prefetch_values(build_key(Table.FINGERPRINT, FINGERPRINT))
+        rows = overlay.scan_values(build_key(Table.FINGERPRINT, FINGERPRINT))
         expected = list(map(overlay.read_value, keys))
-        assert list(map(read_value, keys)) == expected
+        assert list(map(rows.get, keys)) == expected
         assert [value is None for value in expected] == [False] * 5 + [True] * 2

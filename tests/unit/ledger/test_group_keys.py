@@ -103,7 +103,7 @@ def test_generation_needs_the_aggregator_threshold_and_exactly_the_readers(scena
 def test_version_1_records_are_invalid(scenario):
     key = create_generation(scenario, "updates").key
     for record in (v1.UpgradeRecord(2), v1.GroupKeyRecord(key, bytes(32), bytes(64))):
-        scenario.assert_refused(record, InvalidInputError, "version 3 ledger takes no")
+        scenario.assert_refused(record, InvalidInputError, "version 4 ledger takes no")
 
 
 def test_generation_is_void_once_a_reader_leaves(scenario):

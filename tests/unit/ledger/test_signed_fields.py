@@ -1,14 +1,17 @@
 """A leader or relay can change nothing of a round's records, and can accuse no honest party."""
 
 from itertools import combinations
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from fedvault.formats.encoding import Tag
-from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord
+from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord, KeyedEvidenceRecord
 from fedvault.formats.statements import AttestedManifest, Exclusion
+from fedvault.ledger import chain
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.evidence import create_evidence
 from fedvault.ledger.executor import apply_block
 from fedvault.ledger.round_keys import MAX_KEYS_PER_ROUND
 from fedvault.ledger.tables import PartialTables
@@ -117,12 +120,33 @@ def test_replaced_submit_key_creates_no_evidence_for_a_round_of_version_2(monkey
     assert {get_outcome(ledger, record) for record in records} == {"unauthorized"}
 
 
-def test_round_takes_no_update_under_a_key_that_it_cannot_record(consortium, ledger):
-    outcomes = []
-    for _ in range(MAX_KEYS_PER_ROUND):
-        rotate_key(consortium, ledger, "submit")
-        outcomes.append(get_outcome(ledger, consortium.create_update(ledger.head, MEMBER)))
+def test_version_3_takes_no_update_under_a_key_that_its_evidence_omits():
+    consortium = Consortium(version=3)
+    with mock.patch.object(chain, "check_upgraded"):
+        ledger, outcomes = consortium.create_ledger(), []
+        for _ in range(MAX_KEYS_PER_ROUND):
+            rotate_key(consortium, ledger, "submit")
+            outcomes.append(get_outcome(ledger, consortium.create_update(ledger.head, MEMBER)))
     assert outcomes == ["valid"] * (MAX_KEYS_PER_ROUND - 1) + ["unauthorized"]
+
+
+def test_requests_under_a_21st_submit_key_of_a_round_stay_evidence(consortium, ledger):
+    requests = []
+    for variant in range(MAX_KEYS_PER_ROUND + 2):
+        rotate_key(consortium, ledger, "submit")
+        requests.append((update := consortium.create_update(ledger.head, MEMBER, variant)).signed)
+    assert get_outcome(ledger, update) == "valid"
+    rotate_key(consortium, ledger, "submit")
+    record = create_evidence(consortium.consortium_id, ledger.tables, *requests[-2:])
+    assert get_outcome(ledger, record) == "valid"
+    consortium.run_round(ledger)
+    rotate_key(consortium, ledger, "submit")
+    # A key that the member first held after the round proves nothing about it.
+    later = [consortium.sign_statement(ledger.head, item.statement, item.holders) for item in requests[-2:]]
+    key = ledger.head.config.members_by_name[MEMBER].submit_key
+    rotate_key(consortium, ledger, "submit")
+    assert get_outcome(ledger, KeyedEvidenceRecord(*later, (key, key))) == "unauthorized"
+    consortium.commit(ledger, record)
 
 
 def test_replica_without_history_accepts_an_update_under_a_recorded_key_that_has_returned(consortium, ledger):

@@ -99,7 +99,7 @@ async def test_client_without_a_certificate_is_rejected(version):
     seen = []
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode, context.maximum_version = False, ssl.CERT_NONE, version
-    context.set_alpn_protocols(["fedvault/3"])
+    context.set_alpn_protocols(["fedvault/4"])
     async with start_pair(find_identity=seen.append) as (_, endpoint, _):
         with pytest.raises(ssl.SSLError, match=r"CERTIFICATE_REQUIRED|PROTOCOL_VERSION"):
             host, port = endpoint.address.split(":")
@@ -183,7 +183,7 @@ async def test_modified_ciphertext_closes_the_connection():
 
 @run_async
 async def test_protocol_versions():
-    old, new = b"fedvault/2", b"fedvault/3"
+    old, new = b"fedvault/3", b"fedvault/4"
     for client, server in [((old,), (new, old)), ((new, old), (old,)), ((new, old), (new, old))]:
         async with start_pair(versions=server) as (_, endpoint, _):
             pool = ConnectionPool(CLIENT_KEY, versions=client)
@@ -192,7 +192,7 @@ async def test_protocol_versions():
             await pool.close()
     async with start_pair() as (_, endpoint, server):
         call = ConnectionPool(CLIENT_KEY, versions=(old,)).call(endpoint, Echo(), bytes)
-        await expect_error(call, "invalid_input", "protocol fedvault/3 and this client fedvault/2; install")
+        await expect_error(call, "invalid_input", "protocol fedvault/4 and this client fedvault/3; install")
         assert not server.get_usage(CLIENT.organization).connections
 
 
@@ -298,7 +298,7 @@ async def test_session_is_never_resumed(tmp_path):
     )
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.set_alpn_protocols(["fedvault/3"])
+    context.set_alpn_protocols(["fedvault/4"])
     context.load_cert_chain(path)
 
     def call_server(address, session):

@@ -57,7 +57,7 @@ def recover_validator(data_directory: Path, absent: tuple[str, ...]) -> None:
 
     At its next start, the validator waits for every other validator, takes the longest committed chain, and
     creates a new vote log. A smaller loss needs no command. A block that only --absent or lying
-    validators still have is lost.
+    validators still have is lost. The current round of each masked task ends without a model.
     """
     from fedvault.ledger.config_rules import check_name
     from fedvault.services.validator.data_directory import write_recovery_request

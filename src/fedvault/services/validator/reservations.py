@@ -60,7 +60,7 @@ class Reservations:
         check_round_open(head.state.round, statement.round_number)
         # The ledger would refuse the update, and a reservation would keep the member from submitting another.
         if not head.round_config.is_masked:
-            check_no_copy(self._ledger.tables, head.config, head.state.round, statement.fingerprint)
+            check_no_copy(self._ledger.tables, head.state.round, statement.fingerprint)
         return statement.task, statement.round_number, statement.member
 
     def register_upload(self, sender: bytes, upload: StoredUpload) -> list[StoredUpload] | None:

@@ -18,7 +18,7 @@ from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.config import Endpoint, Identity, StorageNode
 from fedvault.formats.encoding import Tag
 from fedvault.formats.records import Record
-from fedvault.formats.repair import LossClaim, TimedNodeLossRecord
+from fedvault.formats.repair import ExpiringNodeLossRecord, LossClaim
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.storage_requests import (
     BlobName,
@@ -160,7 +160,7 @@ class StorageMonitor:
         watch.is_collector |= peer.role == "storage"
         if watch.overdue_sequence != claim.sequence:
             return None
-        return LossVote(*self._sign_with_time(Tag.NODE_LOSS, claim), claim)
+        return LossVote(*self._sign_with_time(Tag.NODE_LOSS, (claim, self._ledger.head.state.period)), claim)
 
     async def _wait_while_lost(self, node_id: int, watch: _Watch) -> bool:
         """Return False if the node becomes ready, or stays lost for `lost_after_seconds`.
@@ -223,14 +223,16 @@ class StorageMonitor:
             del self._watches[node_id]
 
     async def _collect_votes(self, report: ReportNode, claim: LossClaim) -> None:
-        config = self._ledger.head.config
+        config, period = self._ledger.head.config, self._ledger.head.state.period
 
         def request_vote(endpoint: Endpoint) -> Awaitable[LossVote | None]:
             return self._pool.call(endpoint, report, LossVote | None, timeout=PROBE_TIMEOUT_SECONDS)
 
         with suppress(FedvaultError):
-            votes = await collect_timed_votes(self._consortium_id, config, Tag.NODE_LOSS, claim, request_vote)
+            votes = await collect_timed_votes(
+                self._consortium_id, config, Tag.NODE_LOSS, (claim, period), request_vote
+            )
             logger.warning(
                 "declaring %s lost: a quorum's probes keep failing", config.nodes[claim.node_id].name
             )
-            await self._submit_record(self._key.public_key, TimedNodeLossRecord(claim, *votes))
+            await self._submit_record(self._key.public_key, ExpiringNodeLossRecord(claim, *votes, period))
