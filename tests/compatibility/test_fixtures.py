@@ -140,7 +140,7 @@ def test_upgrade_that_is_interrupted_around_each_commit_loses_nothing(tmp_path):
     expected = read_expected(extract_fixture("0.1.0", tmp_path))
     with open_cluster(tmp_path / "cluster") as cluster:
         validators = cluster.list_names("validator")
-        for step in product(("upgrade", "upgrade_3", "key_generation"), ("before", "after")):
+        for step in product(("upgrade", "upgrade_3", "upgrade_4", "key_generation"), ("before", "after")):
             spawn_faulty(cluster, exit_at_commit, validators, step)
             cluster.start(*cluster.list_names("storage"), *cluster.list_names("aggregator"), wait=False)
             wait_until(lambda: count_faults(cluster, *validators))

@@ -4,6 +4,7 @@ import random
 from dataclasses import dataclass, field, replace
 
 from fedvault.consensus.settings import ReplicaSettings
+from fedvault.formats.config import LEDGER_VERSION
 from fedvault.formats.thresholds import compute_fault_limit
 
 BEHAVIOR_NAMES = (
@@ -127,8 +128,9 @@ class Scenario:
     deadline_ms: int = 1000
     tick_ms: int = 10
     progress_timeout_ms: int = 60_000
-    version: int = 3
+    version: int = LEDGER_VERSION
     has_second_task: bool = False
+    privacy: str = "plaintext"
 
 
 def _generate_faults(validator_count, seed):
@@ -213,7 +215,7 @@ def _add_maintenance(scenario, generator):
         faults=tuple(sorted(faults, key=lambda fault: fault.time_ms)),
         behaviors=behaviors,
         limits=scenario.limits | (SMALL_EPOCH_PAGES if generator.random() < 0.6 else {}),
-        version=generator.choices((1, 2, 3), (0.3, 0.2, 0.5))[0],
+        version=generator.choices((1, 2, 3, 4), (0.3, 0.2, 0.1, 0.4))[0],
     )
 
 

@@ -2,6 +2,7 @@
 
 from fedvault.consensus.events import RecordSubmitted
 from fedvault.formats import governance as formats
+from fedvault.formats.config import LEDGER_VERSION
 from fedvault.formats.encoding import Tag
 from tests.support.governance import build_task_creation, create_approval, create_proposal
 
@@ -74,7 +75,7 @@ class SecondTask:
             return
         self._simulation.schedule_call(self._simulation.now_ms + POLL_MS, self._poll)
         if head is None:
-            if self._checker.head.config.version == 3:
+            if self._checker.head.config.version == LEDGER_VERSION:
                 self._propose(build_task_creation(self._checker.head, TASK))
             return
         if head.config.task.state == "paused":

@@ -29,6 +29,7 @@ from itertools import count
 from unittest import mock
 
 from fedvault.formats import signatures
+from fedvault.formats.config import LEDGER_VERSION
 from fedvault.ledger.chain import Ledger
 from tests.simulation import scenario as faults
 from tests.simulation.behaviors import BEHAVIORS
@@ -65,8 +66,8 @@ def use_hash_signatures():
 
 
 @cache
-def _get_consortium(validator_count, deadline_ms, version):
-    return Consortium(validator_count, deadline_seconds=deadline_ms / 1000, version=version)
+def _get_consortium(validator_count, deadline_ms, version, privacy):
+    return Consortium(validator_count, deadline_seconds=deadline_ms / 1000, version=version, privacy=privacy)
 
 
 class Simulation:
@@ -81,8 +82,10 @@ class Simulation:
         # A test sets this once it has exceeded the tolerances, so that two chains may exist.
         self.has_lost_blocks = False
         self._queue, self._sequence = [], count()
-        self.consortium = _get_consortium(scenario.validator_count, scenario.deadline_ms, scenario.version)
-        self.has_validator_changes = scenario.version < 3 or any(
+        self.consortium = _get_consortium(
+            scenario.validator_count, scenario.deadline_ms, scenario.version, scenario.privacy
+        )
+        self.has_validator_changes = scenario.version < LEDGER_VERSION or any(
             isinstance(item, faults.ValidatorChange) for item in scenario.faults
         )
         self.checker = Checker(self, Ledger(self.consortium.genesis, MemoryStore()).head)
@@ -215,7 +218,7 @@ class Simulation:
         self.wait_until(lambda: checker.head.header.height > height, "no block commits")
         self.recovery_time_ms = self.now_ms - start_ms
         self.wait_until(lambda: checker.head.state.round.number > round_number, "the round does not end")
-        self.wait_until(lambda: checker.head.config.version == 3, "the ledger is not upgraded")
+        self.wait_until(lambda: checker.head.config.version == LEDGER_VERSION, "the ledger is not upgraded")
         self.wait_until(
             lambda: not self._maintainer.task_count, "a key rotation, proposal or repair does not finish"
         )

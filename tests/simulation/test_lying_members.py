@@ -4,6 +4,7 @@ import pytest
 
 from fedvault.consensus.log_entries import BlockEntry
 from fedvault.errors import InvalidInputError
+from fedvault.formats.config import LEDGER_VERSION
 from fedvault.formats.records import get_record_kind
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.v1 import UpgradeRecord
@@ -20,7 +21,7 @@ def hash_signatures():
 
 
 @pytest.mark.parametrize("behavior", LYING_MEMBERS)
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", [1, 2, 3, 4])
 def test_maintenance_finishes_despite_a_lying_member(behavior, version):
     faults = tuple(Maintenance(2000, action, index) for index, action in enumerate(MAINTENANCE_ACTIONS))
     simulation = Simulation(Scenario(4, 2500, faults, {3: behavior}, version=version), 0).run()
@@ -65,4 +66,4 @@ def test_notarized_version_1_block_in_the_vote_logs_commits_before_the_upgrade(m
     }
     snapshot = simulation.run().checker.chain[block.header.height]
     assert (snapshot.block, snapshot.config.version) == (block, 1)
-    assert simulation.checker.head.config.version == 3
+    assert simulation.checker.head.config.version == LEDGER_VERSION

@@ -3,6 +3,7 @@
 import pytest
 
 from fedvault.consensus.events import EpochsOffered
+from fedvault.formats.round_records import LogLossRecord
 from tests.simulation.recovery import lose_blocks, stop_nodes, wait_for_commit
 from tests.simulation.scenario import DropMessages, Partition, Scenario, ValidatorChange
 from tests.simulation.simulation import Simulation, use_hash_signatures
@@ -114,3 +115,21 @@ def test_offered_proof_of_a_hoarded_epoch_end_reaches_the_other_validators():
     stop_nodes([faulty])
     simulation.network.heal()
     simulation.check_progress()
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("recovering_count", [1, 2])
+def test_recovery_ends_the_masked_round(seed, recovering_count):
+    """The first recovery restores the quorum, after which the other validator rejoins without one."""
+    simulation = Simulation(Scenario(4, 20_000, privacy="masked"), seed)
+    wiped, survivor = simulation.nodes[:2], simulation.nodes[3]
+    simulation.advance_time(3000)
+    lose_blocks(simulation, wiped)
+    for node in wiped[recovering_count:]:
+        node.offline_members = None
+    wait_for_commit(simulation, simulation.nodes)
+    simulation.advance_time(simulation.now_ms + 2000)
+    ledger = survivor.replica.ledger
+    records = [record for block in survivor.store.blocks for record in block.records]
+    rounds = map(ledger.begin_transition(ledger.head).find_round, range(ledger.head.state.round.number))
+    assert [type(records[item.end_index]) for item in rounds].count(LogLossRecord) == 1

@@ -1,5 +1,6 @@
 """Governance that changes the validator set, one change at a time, while the faults go on."""
 
+from fedvault.formats.config import LEDGER_VERSION
 from fedvault.formats.governance import AddMember, SetState
 from tests.simulation.checker import count_tolerated_faults
 from tests.support import governance
@@ -12,7 +13,7 @@ class ValidatorChanger:
     """A new member starts with an empty ledger and its first vote log."""
 
     def __init__(self, simulation):
-        self.simulation, self._target_epoch = simulation, 3 - simulation.scenario.version
+        self.simulation, self._target_epoch = simulation, LEDGER_VERSION - simulation.scenario.version
 
     def begin_change(self, change):
         simulation, head = self.simulation, self.simulation.checker.head

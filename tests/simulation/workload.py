@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedvault.consensus.effects import RecordCommitted
 from fedvault.consensus.events import BarrierRequested, RecordSubmitted
+from fedvault.formats.config import LEDGER_VERSION
 from fedvault.formats.records import compute_record_digest, get_record_round, get_record_subject
 from fedvault.formats.round_records import RevocationRecord, UpdateRecord
 from tests.simulation.checker import count_tolerated_faults
@@ -55,7 +56,9 @@ class Workload:
             or snapshot.state.decision != parent.state.decision
         ):
             self._schedule_call(100, self._submit_model, snapshot)
-        if snapshot.config.version == 3 and (not parent or snapshot.config.digest != parent.config.digest):
+        if snapshot.config.version == LEDGER_VERSION and (
+            not parent or snapshot.config.digest != parent.config.digest
+        ):
             for key in snapshot.config.group_keys:
                 if key.needs_rotation:
                     self._schedule_call(100, self._submit_generation, snapshot, key.group)

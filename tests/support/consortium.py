@@ -352,8 +352,10 @@ class Consortium:
             times_ms = [FIRST_CLOSE_MS + 600_000 * snapshot.state.round.number] * thresholds.compute_quorum(
                 len(keys)
             )
+        resume_count = snapshot.state.resumed_rounds.count(round_id)
+        suffix = [resume_count] if resume_count else []
         votes = {
-            index: (self.sign(keys[index], Tag.CLOSE, (*value, time_ms)), time_ms)
+            index: (self.sign(keys[index], Tag.CLOSE, (*value, time_ms, *suffix)), time_ms)
             for index, time_ms in enumerate(times_ms)
         }
         return TimedCloseRecord.from_votes(round_id, epoch, is_complete, votes)

@@ -18,7 +18,7 @@ from fedvault.formats.round_ids import split_round_id
 from fedvault.formats.round_records import CloseRecord, RevocationRecord, TimedCloseRecord, UpdateRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.ledger.executor import Snapshot
-from fedvault.ledger.rounds import find_missing_members
+from fedvault.ledger.rounds import build_close_claim, find_missing_members
 
 USUAL_DURATION_ROUNDS = 5
 # How many further deadlines a round waits for the members that could replace its revoked updates.
@@ -46,6 +46,7 @@ class RoundCloser:
         self._find_missing_members = lru_cache(maxsize=2)(partial(find_missing_after, task))
         self._head = context.ledger.head.for_task(task)
         self._round_number = self._epoch = -1
+        self._resume_count = 0
         self._opened_ms = context.now_ms
         # How long the latest rounds took to get their required updates.
         self._required_durations_ms = deque[int](maxlen=USUAL_DURATION_ROUNDS)
@@ -102,14 +103,18 @@ class RoundCloser:
         return max(cutoff_ms - now_ms, 0)
 
     def apply_commit(self) -> None:
-        context, was_paused = self._context, self._head.config.task.state == "paused"
+        context = self._context
         head = self._head = context.ledger.head.for_task(self._task)
         round_state = head.state.round
         if head.state.epoch != self._epoch:
             self._epoch = head.state.epoch
             self._own_votes, self._signatures, self._records = {}, {}, {}
+        resume_count = head.state.resumed_rounds.count(round_state.round_id)
+        is_resumed, self._resume_count = resume_count > self._resume_count, resume_count
+        if is_resumed or (resume_count and round_state.number != self._round_number):
+            self._signatures, self._records = {}, {}
         # A resumed round gets its whole time again.
-        if round_state.number != self._round_number or was_paused:
+        if round_state.number != self._round_number or is_resumed:
             self._round_number, self._opened_ms = round_state.number, context.now_ms
             self._cutoffs_ms, self._own_votes = {}, {}
         self._signatures = {
@@ -171,8 +176,11 @@ class RoundCloser:
             if self._has_pending_record(cutoff_ms, is_complete):
                 continue
             time_ms = max(context.now_ms + context.unix_offset_ms, 0)
-            value = (self._epoch, self._head.state.round.round_id, is_complete, time_ms)
-            vote = CloseVote(*value, context.signing_key.sign(Tag.CLOSE, context.consortium_id, value))
+            fields = self._head.state.round.round_id, is_complete, time_ms
+            claim = build_close_claim(self._head.state, *fields)
+            vote = CloseVote(
+                self._epoch, *fields, context.signing_key.sign(Tag.CLOSE, context.consortium_id, claim)
+            )
             self._own_votes[is_complete] = vote
             # A close vote need not be durable, but this way it shares a frame with the notarize vote.
             context.send_after_log(context.validators.peers, vote)
@@ -203,7 +211,7 @@ class RoundCloser:
             context.validators.keys[signer],
             Tag.CLOSE,
             context.consortium_id,
-            (vote.epoch, vote.round_id, vote.is_complete, vote.time_ms),
+            build_close_claim(self._head.state, vote.round_id, vote.is_complete, vote.time_ms),
             vote.signature,
         ):
             return

@@ -161,6 +161,7 @@ class State(Struct, frozen=True):
     `overdue_rounds` has an entry for each `overdue` record of any task's current round.
     `masked_rounds` has an entry for each task whose current round is masked, sorted by task.
     `log_losses` has the distinct entries of those rounds, in commit order.
+    `resumed_rounds` has an entry for each time that a task has resumed in its current round, from version 4.
     """
 
     epoch: Unsigned
@@ -181,6 +182,7 @@ class State(Struct, frozen=True):
     overdue_rounds: tuple[RoundId, ...] = ()
     masked_rounds: tuple[MaskedRound, ...] = ()
     log_losses: tuple[LogLoss, ...] = ()
+    resumed_rounds: tuple[RoundId, ...] = ()
 
     @property
     def task(self) -> str:
@@ -256,6 +258,16 @@ class State(Struct, frozen=True):
     def add_task(self, added: TaskState) -> "State":
         tasks = sorted((*self.other_tasks, added), key=lambda item: item.round.task)
         return replace(self, other_tasks=tuple(tasks))
+
+    def remove_round_entries(self, round_id: RoundId) -> "State":
+        """Return the state without the entries of an ended round in the fields that all tasks share."""
+        return replace(
+            self,
+            overdue_rounds=tuple(item for item in self.overdue_rounds if item != round_id),
+            masked_rounds=tuple(item for item in self.masked_rounds if item.round_id != round_id),
+            log_losses=tuple(item for item in self.log_losses if item.round_id != round_id),
+            resumed_rounds=tuple(item for item in self.resumed_rounds if item != round_id),
+        )
 
     def list_config_digests(self) -> list[bytes]:
         """Return the distinct configs that the state names, sorted."""

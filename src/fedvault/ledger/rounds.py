@@ -92,6 +92,24 @@ def is_round_complete(round_state: RoundState, round_config: Config, config: Con
     return not find_missing_members(round_state, round_config, config)
 
 
+def build_close_claim(state: State, round_id: RoundId, is_complete: bool, time_ms: int) -> tuple[object, ...]:
+    """Return what a validator signs with tag CLOSE. A vote from before a pause closes no resumed round."""
+    claim, resume_count = (state.epoch, round_id, is_complete, time_ms), state.resumed_rounds.count(round_id)
+    return (*claim, resume_count) if resume_count else claim
+
+
+def record_resumed_rounds(transition: Transition, previous: State, previous_config: Config) -> None:
+    """Add each round that the record has resumed, and not ended, to `State.resumed_rounds`."""
+    for name, current in transition.state.current_rounds.items():
+        if name in previous.current_rounds and previous.current_rounds[name].round_id == current.round_id:
+            states = tuple(
+                config.for_task(name).task.state for config in (previous_config, transition.config)
+            )
+            if states == ("paused", "running"):
+                resumed_rounds = (*transition.state.resumed_rounds, current.round_id)
+                transition.state = replace(transition.state, resumed_rounds=resumed_rounds)
+
+
 def apply_close(transition: Transition, record: CloseRecord) -> None:
     state = transition.state
     authorization.check_round_open(state.round, record.round_number)
@@ -103,7 +121,9 @@ def apply_close(transition: Transition, record: CloseRecord) -> None:
     value = (record.epoch, record.round_id, record.is_complete)
     values: list[object] = [value] * len(record.votes.signers)
     if isinstance(record, TimedCloseRecord):
-        values = [(*value, time_ms) for time_ms in record.times_ms]
+        values = [
+            build_close_claim(state, record.round_id, record.is_complete, item) for item in record.times_ms
+        ]
     if transition.verify_signatures:
         keys, consortium_id = transition.config.validator_keys, transition.genesis.consortium_id
         verify_votes(keys, Tag.CLOSE, consortium_id, values, record.votes)

@@ -8,6 +8,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats import round_records
 from fedvault.formats.audits import AuditRecord
 from fedvault.formats.evaluations import EvaluationRecord, EvaluationWithdrawalRecord
+from fedvault.formats.governance import ApprovalRecord, ProposalRecord
 from fedvault.formats.key_records import KeyConfirmationRecord, KeyGenerationRecord, SecretSharesRecord
 from fedvault.formats.records import Record, get_record_kind, get_record_round
 from fedvault.formats.repair import (
@@ -43,6 +44,13 @@ from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1.rules import VERSION_1_RULES
 from fedvault.ledger.v2.rules import VERSION_2_RULES
 from fedvault.ledger.v3.rules import VERSION_3_RULES, refuse_masked_evidence
+
+
+def _apply_proposal_record(transition: Transition, record: ProposalRecord | ApprovalRecord) -> None:
+    state, config = transition.state, transition.config
+    governance.RULES[type(record)](transition, record)
+    rounds.record_resumed_rounds(transition, state, config)
+
 
 # The current rule of each kind of record, by the version that introduced the kind.
 _VERSION_1_KINDS: dict[type, Rule] = {
@@ -85,6 +93,8 @@ _VERSION_4_KINDS: dict[type, Rule] = {
     round_records.FailureRecord: masked_rounds.apply_failure,
     round_records.KeyedEvidenceRecord: evidence.apply_evidence,
     round_records.LogLossRecord: recoveries.apply_log_loss,
+    ProposalRecord: _apply_proposal_record,
+    ApprovalRecord: _apply_proposal_record,
     ExpiringNodeLossRecord: node_states.apply_node_loss,
 }
 _ALL_VERSION_2_RULES = _VERSION_1_KINDS | _VERSION_2_KINDS | VERSION_2_RULES

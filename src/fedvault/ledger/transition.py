@@ -64,21 +64,6 @@ def set_final_model(
     return replace(finished, state=replace(finished.state, round=last))
 
 
-def _ends_epoch(previous: Config, config: Config) -> bool:
-    """Other validator keys end the epoch, and so do another version and, from version 4, a resumed task.
-
-    Votes to close a round count only in their epoch, so a resumed round gets its whole time again.
-    """
-    if (config.validator_keys, config.version) != (previous.validator_keys, previous.version):
-        return True
-    paused = {name for name, state in _map_task_states(previous).items() if state == "paused"}
-    return config.version > 3 and "running" in map(_map_task_states(config).get, paused)
-
-
-def _map_task_states(config: Config) -> dict[str, str]:
-    return {task.name: task.state for task in (config.task, *(item.task for item in config.tasks.others))}
-
-
 @dataclass(slots=True)
 class Transition:
     """The state and tables while a block's records are applied. Between records, it selects `default`.
@@ -193,9 +178,9 @@ class Transition:
             self.tables.put(build_key(Table.ROUND, round_state.round_id), round_state)
 
     def put_config(self, config: Config) -> None:
-        """Replace the config. It may end the epoch, and with it the block."""
+        """Replace the config. Other validator keys, or another version, end the epoch and the block."""
         epoch = self.state.epoch
-        if _ends_epoch(self.config, config):
+        if (config.validator_keys, config.version) != (self.config.validator_keys, self.config.version):
             epoch += 1
             self.tables.put(build_key(Table.EPOCH, epoch), config.validator_keys)
         # Under version 2, a correct member could sign a second update after it had replaced its key.
@@ -215,14 +200,10 @@ class Transition:
         self.put_round(replace(self.state.round, config_digest=config.digest))
         put_config_row(self.tables, config)
 
-    def _put_masked_rounds(self, *masked_rounds: MaskedRound) -> None:
-        """Replace the selected task's entry of `State.masked_rounds`."""
-        others = (item for item in self.state.masked_rounds if item.task != self.state.task)
-        entries = sorted((*others, *masked_rounds), key=lambda item: item.task)
-        self.state = replace(self.state, masked_rounds=tuple(entries))
-
     def put_masked_round(self, masked_round: MaskedRound) -> None:
-        self._put_masked_rounds(masked_round)
+        others = (item for item in self.state.masked_rounds if item.task != masked_round.task)
+        entries = sorted((*others, masked_round), key=lambda item: item.task)
+        self.state = replace(self.state, masked_rounds=tuple(entries))
         put_masked_round_row(self.tables, masked_round, self.ledger_index)
 
     def end_round(self, next_parent: ModelReference | None, parent_round: MaskedRound | None = None) -> None:
@@ -245,12 +226,9 @@ class Transition:
         if config.task.state == "finished":
             opened = replace(opened, phase="ended")
         self.state = replace(self.state, **asdict(TaskState(opened, last_close_ms=self.state.last_close_ms)))
-        overdue_rounds = tuple(item for item in self.state.overdue_rounds if item != ended.round_id)
-        log_losses = tuple(item for item in self.state.log_losses if item.round_id != ended.round_id)
-        self.state = replace(self.state, overdue_rounds=overdue_rounds, log_losses=log_losses)
+        self.state = self.state.remove_round_entries(ended.round_id)
         self.round_configs = {**self.round_configs, ended.task: config}
         self.put_round(ended)
-        self._put_masked_rounds()
         if config.is_masked and opened.phase == "open":
             pinned = self.genesis.consortium_id, self.state.epoch, opened, config
             self.put_masked_round(open_masked_round(*pinned, previous, has_model))

@@ -109,7 +109,12 @@ def test_validator_votes_again_only_after_the_resumed_rounds_deadline():
     for state in ("paused", "running"):
         change = SetTaskState("default", state)
         harness.commit(*create_approved_proposal(harness.consortium, harness.ledger.head, change))
+    harness.effects.clear()
     harness.advance_time(DEADLINE_MS - 1)
-    assert {vote.epoch for vote in harness.get_sent(CloseVote)} == {0}
+    assert not harness.get_sent(CloseVote)
     harness.advance_time(1)
-    assert {vote.epoch for vote in harness.get_sent(CloseVote)} == {0, 1}
+    (vote,) = set(harness.get_sent(CloseVote))
+    record = harness.consortium.create_close(harness.ledger.head, times_ms=[vote.time_ms] * 3)
+    for signer in (1, 2):
+        harness.receive(signer, replace(vote, signature=record.votes.signatures[signer]))
+    assert record in [entry.record for entry in harness.replica._pool.entries.values()]
