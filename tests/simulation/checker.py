@@ -118,7 +118,7 @@ class Checker:
             parent = self.head
             for record in snapshot.block.records:
                 self._check_record(record, parent, snapshot)
-                self.limits.check_record(record, len(self.records), snapshot)
+                self.limits.check_record(record, snapshot)
                 self.records.append(record)
             self.chain.append(snapshot)
             if snapshot.config.digest != parent.config.digest:

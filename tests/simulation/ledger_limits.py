@@ -3,8 +3,6 @@
 from collections import Counter
 
 from fedvault.formats.repair import EmptyStartRecord, RelocationRecord
-from fedvault.formats.round_records import UpdateRecord
-from fedvault.formats.statements import ComparedRequest
 from fedvault.ledger.budgets import Budget
 
 # The keys in `Scenario.limits` that replace these limits, both in the ledger and here.
@@ -25,13 +23,11 @@ def _compute_total(budget, period):
 
 
 class LimitChecker:
-    """`parent_uses` has the task and ledger index of the latest update, by parent fingerprint and member."""
-
     def __init__(self, limits):
         self._limits = DEFAULT_LIMITS | limits
-        self._start_counts, self._departure_counts, self.parent_uses = Counter(), Counter(), {}
+        self._start_counts, self._departure_counts = Counter(), Counter()
 
-    def check_record(self, record, ledger_index, snapshot):
+    def check_record(self, record, snapshot):
         """`snapshot` is the state after the record's block."""
         config, period = snapshot.config, snapshot.state.period
         match record:
@@ -40,8 +36,6 @@ class LimitChecker:
             case RelocationRecord(relocations=relocations):
                 for relocation in relocations:
                     self._check_moves(config, relocation, period)
-            case UpdateRecord(signed):
-                self._check_comparison(signed, ledger_index)
 
     def _check_start(self, owner, node_id, period):
         self._start_counts[node_id] += 1
@@ -62,11 +56,3 @@ class LimitChecker:
             )
         for move in relocation.moves:
             self._departure_counts[entry.blob, config.node_owners[entry.holders[move.shard_index]].name] += 1
-
-    def _check_comparison(self, signed, ledger_index):
-        statement = signed.statement
-        task, index = self.parent_uses.get((statement.parent, statement.member), (statement.task, 0))
-        assert task == statement.task or (
-            isinstance(signed, ComparedRequest) and signed.compared_index >= index
-        ), f"uncompared update: {statement.member} has one on the same parent at ledger index {index}"
-        self.parent_uses[statement.parent, statement.member] = statement.task, ledger_index

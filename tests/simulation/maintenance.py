@@ -24,7 +24,6 @@ from fedvault.ledger.repair import select_new_holder
 from tests.simulation.workload import RETRY_INTERVAL_MS
 from tests.support import governance, repair
 from tests.support.consortium import create_digest, create_member, get_key
-from tests.unit.ledger.support import sign_as_compared
 
 POLL_INTERVAL_MS = 50
 INVALID_POLL_COUNT = 20
@@ -261,13 +260,7 @@ class Maintainer:
                 for member in head.round_config.trainers:
                     self.simulation.workload.submitters[head.state.round.round_id].add(member)
                     if not head.state.round.find_update(member):
-                        update = consortium.create_update(head, member)
-                        _, index = self.checker.limits.parent_uses.get((fingerprint, member), (None, 0))
-                        # The first request precedes the other task's certificate, if that exists.
-                        records += (
-                            sign_as_compared(consortium, update, item)
-                            for item in sorted({max(index - 1, 0), index})
-                        )
+                        records.append(consortium.create_update(head, member))
             yield records
 
     def _create_due_generations(self, head):

@@ -1,13 +1,11 @@
-"""The limits of starts and moves, compared requests, and participants' approvals, under generated faults."""
+"""The limits of starts and moves, tasks with one parent, and participants' approvals, under faults."""
 
 from dataclasses import replace
 from unittest import mock
 
 import pytest
-from msgspec.structs import replace as replace_fields
 
-from fedvault.formats.statements import ComparedRequest
-from fedvault.ledger import approvals, copies, proposal_conflicts, repair
+from fedvault.ledger import approvals, proposal_conflicts, repair
 from fedvault.ledger.budgets import Budget
 from tests.simulation.ledger_limits import MOVE_LIMIT, PERIODS_PER_MOVE, RESERVED_STARTS, SHARED_STARTS
 from tests.simulation.scenario import Maintenance, Scenario, ValidatorChange, generate_scenario
@@ -43,12 +41,6 @@ def find_exhausted_at(period, find_exhausted_members=repair.find_exhausted_membe
     return lambda config, entry, _: find_exhausted_members(config, entry, period)
 
 
-def record_any_index(tables, config, signed, ledger_index, record_parent_use=copies.record_parent_use):
-    if isinstance(signed, ComparedRequest):
-        signed = replace_fields(signed, compared_index=ledger_index)
-    record_parent_use(tables, config, signed, ledger_index)
-
-
 def override_balance(name, balance, get_balance=Budget.get_balance):
     return lambda budget, *arguments: balance if budget.name == name else get_balance(budget, *arguments)
 
@@ -76,12 +68,6 @@ DISABLED_RULES = {
         "too many moves",
         (repair, "find_exhausted_members", find_exhausted_at(2**20)),
     ),
-    "any_compared_index_passes": (
-        "shared_parent",
-        "uncompared update",
-        (copies, "record_parent_use", record_any_index),
-    ),
-    "no_compared_index_passes": ("shared_parent", NO_PROGRESS, (copies, "ComparedRequest", type(None))),
 }
 
 

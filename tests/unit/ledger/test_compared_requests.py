@@ -1,4 +1,4 @@
-"""An update on a parent that two tasks share names the member's latest certificate in the other task."""
+"""In version 3, an update on a parent that two tasks share names its sender's certificate in the other."""
 
 import pytest
 from msgspec.structs import replace
@@ -16,9 +16,10 @@ def create_compared_update(consortium, head, compared_index, variant=0):
 
 
 @pytest.fixture
-def scenario():
+def scenario(monkeypatch):
     """The open rounds of `default` and TASK have the same parent."""
-    scenario = Scenario()
+    monkeypatch.setattr("fedvault.ledger.chain.check_upgraded", lambda config, record: None)
+    scenario = Scenario(version=3)
     consortium, ledger, parent = scenario.consortium, scenario.ledger, scenario.state.round.parent
     scenario.commit_changes(build_task_creation(ledger.head, TASK, model_fingerprint=parent.fingerprint))
     consortium.rotate_due_keys(ledger, TASK)
@@ -39,6 +40,13 @@ def test_second_task_needs_the_signed_index_of_the_first_certificate(scenario):
     scenario.assert_refused(forged, match="lacks the signature")
     scenario.commit(create_compared_update(consortium, ledger.head, index))
     assert scenario.state.round.find_update(MEMBER)
+
+
+def test_version_4_needs_no_comparison(scenario):
+    consortium, ledger = scenario.consortium, scenario.ledger
+    scenario.commit(consortium.create_update(ledger.head.for_task(TASK), MEMBER))
+    consortium.commit_upgrades(ledger)
+    scenario.commit(consortium.create_update(ledger.head, MEMBER))
 
 
 def test_compared_requests_are_evidence(scenario):

@@ -129,7 +129,7 @@ def test_paused_task_takes_no_update_or_close(scenario):
         scenario.assert_refused(record, UnavailableError, "paused")
     scenario.run_round()
     scenario.commit_changes(formats.SetTaskState(TASK, "running"))
-    scenario.commit(*records)
+    scenario.commit(records[0], scenario.consortium.create_close(scenario.task_head))
 
 
 def test_decided_round_of_a_finished_task_gets_its_model(scenario):
