@@ -1,11 +1,12 @@
 """The generator on an in-memory ledger: it covers every type, and most of what it creates is plausible."""
 
 from collections import Counter
+from typing import get_args
 
 import pytest
 from msgspec import Struct, inspect
 
-from fedvault.formats.governance import EditRecord, ProposalRecord
+from fedvault.formats.governance import Change, EditRecord, ProposalRecord
 from tests.adversary.catalog import MESSAGE_TYPES
 from tests.adversary.mutation import UNSIGNED, find_values, get_schema, iterate_slots
 from tests.adversary.offline import ADDRESSES, create_generator
@@ -57,7 +58,10 @@ def collect_struct_types(schema):
     return own_types.union(*map(collect_struct_types, children))
 
 
-def test_every_type_that_a_server_decodes_is_generated(messages):
+def test_every_type_that_a_server_decodes_is_generated(generator, messages):
+    """A proposal has one of many types of change, so proposals need more samples."""
+    proposals = (generator.generate_message(ProposalRecord) for _ in range(20 * len(get_args(Change))))
+    messages = [*messages, *proposals]
     expected = set().union(*(collect_struct_types(get_schema(item)) for _, item in MESSAGE_TYPES.values()))
     assert {type(value) for message in messages for value in find_values(message, Struct)} == expected
 

@@ -31,11 +31,8 @@ def test_access_ends_with_the_last_shard(monkeypatch, page_size):
     # The consortium id decides the holders of model 0.
     model = get_entry(ledger, 0, "")
     for index in (index for index, node_id in enumerate(model.holders) if node_id in (14, 15)):
-        holder_names = {ledger.head.config.node_owners[node_id].name for node_id in model.holders}
-        target = next(
-            item for item, owner in ledger.head.config.node_owners.items() if owner.name not in holder_names
-        )
-        move = create_move(consortium, ledger.head, model, index, target)
+        # Members 1 and 7 share a region, so the move keeps the caps.
+        move = create_move(consortium, ledger.head, model, index, 2)
         consortium.commit(ledger, create_relocation_record(consortium, ledger.head, model, move))
     commit_changes(consortium, ledger, SetState("member-07", "removed"))
     access = retired_nodes.RetiredNodeAccess(ledger)
