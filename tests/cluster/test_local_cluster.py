@@ -210,8 +210,12 @@ def build_demo_arguments(tmp_path, round_count):
     ]
 
 
-def test_demo_shows_the_promises_and_leaves_nothing(tmp_path):
-    result = run_cli(*build_demo_arguments(tmp_path, 2), "--json")
+@pytest.mark.parametrize(("options", "privacy"), [([], "masked"), (["--privacy", "plaintext"], "plaintext")])
+def test_demo_shows_the_promises_and_leaves_nothing(tmp_path, options, privacy):
+    result = run_cli(*build_demo_arguments(tmp_path, 2), *options, "--json")
+    assert {model["privacy"] for model in result.json["models"]} == {privacy}
+    masked_line_counts = [result.stderr.count(text) for text in ("replayed it bit for bit", "Privacy: ")]
+    assert masked_line_counts == ([2, 1] if privacy == "masked" else [0, 0])
     assert [len(model["inputs"]) for model in result.json["models"]] == [4, 3]
     assert all(
         f"{heading}: " in result.stderr for heading in ("Conflict", "Revocation", "Node loss", "Audit")

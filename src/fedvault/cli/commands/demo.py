@@ -1,6 +1,7 @@
 """`fedvault demo`."""
 
 from pathlib import Path
+from typing import Literal
 
 import click
 
@@ -13,6 +14,7 @@ from fedvault.cli.output import is_json_mode, print_json
 )
 @click.option("--members", type=click.IntRange(4, 1000), default=40, show_default=True)
 @click.option("--rounds", type=click.IntRange(1, 10**6), default=3, show_default=True)
+@click.option("--privacy", type=click.Choice(["masked", "plaintext"]), default="masked", show_default=True)
 @click.option(
     "--layout", type=INPUT_FILE, help="Tensor names and shapes. Default: 60 MB of LoRA for Llama-2-7B."
 )
@@ -23,7 +25,13 @@ from fedvault.cli.output import is_json_mode, print_json
 @timeout_option(600)
 @json_option
 def demo(
-    members: int, rounds: int, layout: Path | None, directory: Path | None, keep_running: bool, timeout: float
+    members: int,
+    rounds: int,
+    privacy: Literal["masked", "plaintext"],
+    layout: Path | None,
+    directory: Path | None,
+    keep_running: bool,
+    timeout: float,
 ) -> None:
     """Run rounds on a local cluster, and show the promises at work.
 
@@ -32,6 +40,6 @@ def demo(
     """
     from fedvault.cli.demo.scenario import DemoOptions, run_demo
 
-    report = run_demo(DemoOptions(members, rounds, layout, directory, keep_running, timeout))
+    report = run_demo(DemoOptions(members, rounds, privacy, layout, directory, keep_running, timeout))
     if is_json_mode():
         print_json(report)

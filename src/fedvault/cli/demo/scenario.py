@@ -1,5 +1,6 @@
 """Rounds on a temporary cluster, followed by a conflict, a revocation, node failures and an offline audit."""
 
+import math
 import time
 from concurrent.futures import Executor, as_completed
 from contextlib import ExitStack
@@ -9,11 +10,14 @@ from pathlib import Path
 from typing import Any
 
 import click
+import numpy as np
 from msgspec.structs import replace
 
+from fedvault.adapters.payload import PayloadLayout
 from fedvault.audit.online.export import export_rounds
 from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.online.readers import Readers
+from fedvault.audit.online.replay import replay_rounds
 from fedvault.audit.reports import RoundsReport
 from fedvault.audit.verify import verify_export
 from fedvault.cli.demo.workers import kill_workers, run_member, start_workers
@@ -21,23 +25,28 @@ from fedvault.cli.output import escape_text, format_bytes, is_json_mode, show_pr
 from fedvault.client.api import Client
 from fedvault.client.results import Model
 from fedvault.errors import IntegrityError, RefusedError
+from fedvault.formats.config import Privacy
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.founding.settings import RoundSettings
+from fedvault.founding.settings import AggregationSettings, RoundSettings
 from fedvault.home.directory import read_genesis
 from fedvault.local_cluster import control, reference
 from fedvault.local_cluster.creation import count_ports, create_cluster, create_default_settings
 from fedvault.local_cluster.directory import ClusterDirectory
+from fedvault.local_cluster.model_check import check_round_model
 from fedvault.local_cluster.ports import reserve_ports
 from fedvault.local_cluster.resources import check_resources
 from fedvault.local_cluster.synthetic import generate_update, load_layout
 from fedvault.local_cluster.temporary import create_guarded_directory
+from fedvault.masking.sender import get_words
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.runtime.host_resources import count_usable_cores
 
 MAX_WORKER_COUNT = 8
 # One machine does the work of all members, which can take longer than the default deadline.
 DEADLINE_SECONDS = 3600.0
+# Independent values exceed this many standard deviations of their correlation once in 10**11 runs.
+MAX_CORRELATION_SIGMAS = 7
 CONFLICTING_INDEX, REVOKING_INDEX = 0, 1
 
 
@@ -45,6 +54,7 @@ CONFLICTING_INDEX, REVOKING_INDEX = 0, 1
 class DemoOptions:
     member_count: int
     round_count: int
+    privacy: Privacy
     layout: Path | None
     directory: Path | None
     keep_running: bool
@@ -73,7 +83,7 @@ class _Scenario:
     def _submit_conflict(self, parent: Model) -> None:
         member, round_number = self.members[CONFLICTING_INDEX], parent.next_round
         with Client(self.cluster.get_member_home(member), task=DEFAULT_TASK) as client:
-            client.submit_update(self._generate_update(parent, member), round_number, timeout=self.timeout)
+            client.submit_update(self._generate_update(parent, member), parent=parent, timeout=self.timeout)
             second_update = self._generate_update(parent, member, seed_offset=len(self.members))
             try:
                 client.submit_update(second_update, round_number, timeout=self.timeout, skip_checks=True)
@@ -85,18 +95,28 @@ class _Scenario:
     def _submit_and_revoke(self, parent: Model) -> None:
         member, round_number = self.members[REVOKING_INDEX], parent.next_round
         with Client(self.cluster.get_member_home(member), task=DEFAULT_TASK) as client:
-            client.submit_update(self._generate_update(parent, member), round_number, timeout=self.timeout)
+            client.submit_update(self._generate_update(parent, member), parent=parent, timeout=self.timeout)
             client.revoke_update(round_number, "trained on the wrong data set", timeout=self.timeout)
+
+    def _replay_round(self, model: Model) -> None:
+        number, start_time = model.round_number, time.monotonic()
+        with show_progress(f"Round {number}: replaying"), Readers(self.auditor.home) as readers:
+            report = replay_rounds(LiveCluster(self.auditor, self.timeout), readers, number, number)
+        _require(report.fingerprint == model.fingerprint, "the replay reproduces the model's fingerprint")
+        _print_line(
+            f"  The auditor replayed it bit for bit from the masked updates "
+            f"in {time.monotonic() - start_time:.1f} s"
+        )
 
     def run_round(self, parent: Model, has_incidents: bool) -> Model:
         round_number, start_time = parent.next_round, time.monotonic()
         homes = dict(enumerate(map(self.cluster.get_member_home, self.members)))
-        weights = {member.name: member.weight for member in self.genesis.config.members}
+        senders = list(self.members)
         with show_progress(f"Round {round_number}: saved updates") as report:
             if has_incidents:
                 self._submit_conflict(parent)
                 self._submit_and_revoke(parent)
-                del homes[CONFLICTING_INDEX], homes[REVOKING_INDEX], weights[self.members[REVOKING_INDEX]]
+                del homes[CONFLICTING_INDEX], homes[REVOKING_INDEX], senders[REVOKING_INDEX]
             futures = [
                 self.workers.submit(run_member, home, index, round_number, self.timeout)
                 for index, home in homes.items()
@@ -110,15 +130,14 @@ class _Scenario:
             f"Round {round_number}: {len(self.members)} updates saved in {saved_time - start_time:.1f} s; "
             f"model {model.fingerprint[:16]} certified and read {time.monotonic() - saved_time:.1f} s later"
         )
-        inputs = [item.member for item in model.manifest.inputs]
-        _require(inputs == sorted(weights), f"the inputs are {sorted(weights)}, not {inputs}")
-        expected = reference.compute_clipped_mean(
-            parent.tensors, weights, partial(self._generate_update, parent)
-        )
-        reference.check_model(model.tensors, expected)
+        config = self.genesis.config
+        check_round_model(config, parent, model, senders, partial(self._generate_update, parent))
         _print_line(
-            f"  It equals a float64 computation over its {len(inputs)} inputs, within float32 rounding"
+            f"  It equals a float64 computation over its {len(model.manifest.inputs)} inputs, within "
+            f"{'the rounding of the masked words' if config.is_masked else 'float32 rounding'}"
         )
+        if config.is_masked:
+            self._replay_round(model)
         return model
 
     def show_incidents(self, model: Model) -> None:
@@ -146,16 +165,37 @@ class _Scenario:
         location = locate_blob(self.auditor.session.ledger, parent.next_round, member)
         holders = self.auditor.run(location, self.timeout)[1].holders
         killed = [config.nodes[node_id].name for node_id in holders[: config.storage.code.parity_shards]]
+        stored = self.auditor.get_update(parent.next_round, member, timeout=self.timeout)
         control.stop_processes(self.cluster, killed, grace_seconds=0)
         update = self.auditor.get_update(parent.next_round, member, timeout=self.timeout)
-        sent = self._generate_update(parent, member)
-        is_equal = all(update.tensors[name].tobytes() == tensor.tobytes() for name, tensor in sent.items())
+        if config.is_masked:
+            is_equal = update.payload == stored.payload
+        else:
+            sent = self._generate_update(parent, member)
+            is_equal = all(update.tensors[name].tobytes() == item.tobytes() for name, item in sent.items())
         _require(is_equal, f"the update of {member} is read as it was sent")
         _print_line(
             f"Node loss: with {len(killed)} of its {len(holders)} holders killed, the update of {member} "
             "reads back bit for bit"
         )
         return killed
+
+    def check_bundle_is_masked(self, bundle: Path, parent: Model, model: Model) -> None:
+        """Show that no input in `bundle` is correlated with the delta that its sender generated."""
+        layout = PayloadLayout(parent.spec, "float32")
+        parent_elements, count = layout.get_elements(parent.payload), parent.spec.element_count
+        for item in model.manifest.inputs:
+            (path,) = bundle.rglob(f"{item.fingerprint}*")
+            words = get_words(path.read_bytes(), count).view(np.int32)
+            sent = self._generate_update(parent, item.member)
+            delta = np.concatenate([tensor.reshape(-1) for tensor in sent.values()]) - parent_elements
+            correlation = np.corrcoef(words, delta)[0, 1]
+            is_masked = abs(correlation) < MAX_CORRELATION_SIGMAS / math.sqrt(count)
+            _require(is_masked, f"the update of {item.member} is masked, but it has {correlation=}")
+        _print_line(
+            f"Privacy: the bundle has {len(model.manifest.inputs)} masked inputs, "
+            "and none is correlated with the update that it hides"
+        )
 
 
 def _verify_offline(cluster: ClusterDirectory, bundle: Path, model: Model, is_stopped: bool) -> None:
@@ -170,19 +210,26 @@ def _verify_offline(cluster: ClusterDirectory, bundle: Path, model: Model, is_st
 
 def _start_cluster(directory: Path, options: DemoOptions, worker_count: int) -> Genesis:
     rounds, start_time = RoundSettings(deadline_seconds=DEADLINE_SECONDS), time.monotonic()
-    settings = replace(create_default_settings(options.member_count), rounds=rounds)
+    settings = replace(
+        create_default_settings(options.member_count),
+        rounds=rounds,
+        aggregation=AggregationSettings(privacy=options.privacy),
+    )
     with reserve_ports(count_ports(settings)) as base_port, show_progress("Ready processes") as report:
         genesis = create_cluster(directory, settings, *load_layout(options.layout), base_port)
         check_resources(genesis, directory, options.round_count, worker_count)
         control.start_processes(ClusterDirectory(directory), timeout=options.timeout, report_progress=report)
     config, code = genesis.config, genesis.config.storage.code
     _print_line(
-        f"Started {len(config.members)} validators, {len(config.nodes)} storage nodes and "
-        f"{len(config.aggregators)} aggregators in {time.monotonic() - start_time:.1f} s"
+        f"Started {len(config.members)} validators, {len(config.nodes)} storage nodes, "
+        f"{len(config.aggregators)} aggregators and {len(config.active_inspectors)} inspectors "
+        f"in {time.monotonic() - start_time:.1f} s"
     )
     _print_line(
-        f"Each update has {format_bytes(genesis.update_length)}, and is encrypted and coded into "
-        f"{code.data_shards}+{code.parity_shards} shards; {worker_count} members submit at a time"
+        f"Each update has {format_bytes(genesis.update_length)}, and is "
+        f"{'masked, ' * config.is_masked}encrypted and coded into "
+        f"{code.data_shards}+{code.parity_shards} shards; "
+        f"{worker_count} members submit at a time"
     )
     return genesis
 
@@ -216,6 +263,8 @@ def run_demo(options: DemoOptions) -> dict[str, Any]:
                     model.round_number,
                     bundle,
                 )
+        if options.privacy == "masked":
+            scenario.check_bundle_is_masked(bundle, parent, model)
         if options.keep_running:
             control.start_processes(cluster, killed, timeout=options.timeout)
         else:

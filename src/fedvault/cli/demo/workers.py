@@ -18,7 +18,7 @@ def run_member(home: Path, member_index: int, round_number: int, timeout: float)
     with Client(home, task=DEFAULT_TASK) as client:
         parent = client.get_model(round_number - 1, timeout=timeout)
         update = generate_update(parent.spec, parent.tensors, member_index, round_number)
-        client.submit_update(update, round_number, timeout=timeout)
+        client.submit_update(update, parent=parent, timeout=timeout)
 
 
 def kill_workers() -> None:
