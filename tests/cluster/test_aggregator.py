@@ -220,7 +220,7 @@ def test_aggregator_and_its_workers_end_together(shared_cluster):
     wait_until(lambda: not any(read_peak_memory(pid) for pids in trees for pid in pids))
     # An exiting process releases its memory before its lock, and until then it counts as running.
     wait_until(lambda: not any(map(cluster.get_pid, names)))
-    assert "a worker process of the aggregator has exited" in cluster.read_log(names[1])
+    assert "a worker process has exited" in cluster.read_log(names[1])
     cluster.start()
     current.submit_updates()
     current.close()

@@ -1,6 +1,7 @@
 """An inspector's check of a masked update's norm, from its seeds and without its payload."""
 
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -11,11 +12,45 @@ from fedvault.masking.projection import add_projections, is_within_limit, projec
 from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.scales import SliceRanges
 from fedvault.masking.scratch import get_scratch
-from fedvault.masking.seeds import check_seeds, compute_challenge, list_masks, negate_masks
+from fedvault.masking.seeds import Mask, check_seeds, compute_challenge, list_masks, negate_masks
 from fedvault.masking.streams import Words, add_masks
 
 # `map`, or the `map` of a thread pool.
 MapFunction: TypeAlias = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
+
+
+def _project_masks(challenge: bytes, masks: list[Mask], element_count: int, indexes: Iterable[int]) -> bytes:
+    slices = SliceRanges(element_count)
+
+    def expand_slice(index: int) -> tuple[int, Words]:
+        elements = slices.locate_elements(index)
+        words = get_scratch("words", elements.stop - elements.start, np.uint32)
+        words[:] = 0
+        add_masks(words, index, masks)
+        return elements.start, words
+
+    return project_slices(challenge, map(expand_slice, indexes))
+
+
+def list_inspection_jobs(
+    parameters: MaskParameters, member: str, fingerprint: bytes, masking: Masking, seeds: bytes
+) -> list[Callable[[], bytes]]:
+    """Return picklable calls for `check_inspection`. Raise InvalidInputError for wrong claims or seeds."""
+    parameters.check_masking(member, masking)
+    check_seeds(member, masking, seeds)
+    masks, count = negate_masks(list_masks(parameters, member, seeds)), parameters.element_count
+    challenge = compute_challenge(member, fingerprint, masking)
+    groups = SliceRanges(count).group_indexes()
+    return [partial(_project_masks, challenge, masks, count, group) for group in groups]
+
+
+def check_inspection(
+    parameters: MaskParameters, member: str, masking: Masking, job_results: Iterable[bytes]
+) -> None:
+    """Raise InvalidInputError unless the declared projection, unmasked, is within the update's limit."""
+    limit = parameters.compute_limit(member, masking.norm, masking.clip_factor)
+    if not is_within_limit(add_projections([masking.projection, *job_results]), limit):
+        raise InvalidInputError(f"the projection of the update of {member!r} exceeds limit={limit}")
 
 
 def inspect_update(
@@ -26,22 +61,6 @@ def inspect_update(
     seeds: bytes,
     map_function: MapFunction = map,
 ) -> None:
-    """Raise InvalidInputError unless the declared projection, unmasked, is within the update's limit."""
-    parameters.check_masking(member, masking)
-    check_seeds(member, masking, seeds)
-    masks = negate_masks(list_masks(parameters, member, seeds))
-    slices, challenge = SliceRanges(parameters.element_count), compute_challenge(member, fingerprint, masking)
-
-    def expand_slice(index: int) -> tuple[int, Words]:
-        elements = slices.locate_elements(index)
-        words = get_scratch("words", elements.stop - elements.start, np.uint32)
-        words[:] = 0
-        add_masks(words, index, masks)
-        return elements.start, words
-
-    parts = map_function(
-        lambda group: project_slices(challenge, map(expand_slice, group)), slices.group_indexes()
-    )
-    limit = parameters.compute_limit(member, masking.norm, masking.clip_factor)
-    if not is_within_limit(add_projections([masking.projection, *parts]), limit):
-        raise InvalidInputError(f"the projection of the update of {member!r} exceeds limit={limit}")
+    """Run the jobs and the check in this process."""
+    jobs = list_inspection_jobs(parameters, member, fingerprint, masking, seeds)
+    check_inspection(parameters, member, masking, map_function(lambda job: job(), jobs))

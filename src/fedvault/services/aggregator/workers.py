@@ -173,12 +173,12 @@ async def _watch_worker(worker: Worker) -> None:
         with suppress(OSError):
             worker.measure_stall(WATCH_INTERVAL_SECONDS)
         if worker.stalled_seconds >= EXIT_SECONDS:
-            raise UnavailableError(f"a worker process of the aggregator has hung for {EXIT_SECONDS:g} s")
+            raise UnavailableError(f"a worker process has hung for {EXIT_SECONDS:g} s")
         if worker.is_hung and not was_hung:
             logger.warning("the worker process with pid=%s has hung for %g s", worker.pid, HUNG_SECONDS)
         was_hung = worker.is_hung
         await asyncio.sleep(WATCH_INTERVAL_SECONDS)
-    raise UnavailableError("a worker process of the aggregator has exited; the host may be out of memory")
+    raise UnavailableError("a worker process has exited; the host may be out of memory")
 
 
 async def watch_workers(workers: Sequence[Worker]) -> None:

@@ -9,7 +9,8 @@ from typing import TypeVar
 
 from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.config import Endpoint, Identity
-from fedvault.formats.encoding import Tag
+from fedvault.formats.encoding import Name, Tag
+from fedvault.formats.governance import InvestigationQuery
 from fedvault.formats.inspector_requests import (
     GetInvestigatedSeeds,
     GetReleasedSeeds,
@@ -18,6 +19,7 @@ from fedvault.formats.inspector_requests import (
 )
 from fedvault.formats.requests import GetEpochProof, GetStatus, Status
 from fedvault.formats.round_ids import RoundId, split_round_id
+from fedvault.formats.round_records import UpdateRecord
 from fedvault.ledger.authorization import check_round_open, check_sender
 from fedvault.ledger.heads import Head
 from fedvault.network.pool import ConnectionPool
@@ -25,12 +27,12 @@ from fedvault.network.server import Call, Server
 from fedvault.remote.inspectors import find_serving_endpoint
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.buffers import retain_freed_memory
-from fedvault.runtime.host_resources import count_usable_cores
 from fedvault.runtime.tasks import open_task_group
-from fedvault.services.access_log import AccessLog
-from fedvault.services.inspector.expansion import Expander, start_expander
+from fedvault.services.access_log import AccessLog, check_log, log_event
+from fedvault.services.aggregator.workers import start_workers, watch_workers
+from fedvault.services.inspector.expansion import Expander, compute_worker_count
 from fedvault.services.inspector.ledger_view import LedgerView
-from fedvault.services.inspector.rounds import InspectedRound
+from fedvault.services.inspector.rounds import InspectedRound, compute_claim_digest
 from fedvault.services.inspector.seed_log import SeedStore
 from fedvault.services.lifecycle import (
     ServerIdentity,
@@ -133,7 +135,35 @@ class InspectorService:
         return parts
 
     async def _disclose_seeds(self, peer: Identity, request: GetInvestigatedSeeds) -> bytes:
-        raise RefusedError(f"no investigation names {peer.name}")
+        round_id, member, ledger = request.round_id, request.member, self._ledger.for_task(request.task)
+        if peer.role != "auditor":
+            raise RefusedError(f"{peer.name} is not an auditor")
+        await self._view.confirm_head()
+        query = InvestigationQuery(round_id, member)
+        if peer.name not in await self._ledger.run_query(query, list[Name], self._ledger.head):
+            raise RefusedError(
+                f"no approved investigation of {member!r} in round {round_id} names {peer.name}"
+            )
+        await ledger.open_task()
+        record = (await ledger.find_record(request.round_number, member)).proof.record
+        assert isinstance(record, UpdateRecord)
+        statement, seeds = record.signed.statement, None
+        if statement.masking:
+            context, claim = statement.masking.context, compute_claim_digest(statement)
+            seeds = await asyncio.to_thread(self._store.find_seeds, round_id, context, claim)
+        if seeds is None:
+            raise RefusedError(
+                f"it has no seeds of {member!r} in round {round_id}, or has deleted them", "not_found"
+            )
+        check_log()
+        log_event(
+            "investigation",
+            organization=peer.name,
+            task=request.task,
+            round=request.round_number,
+            member=member,
+        )
+        return seeds
 
     def _get_status(self) -> Status:
         head, counts = (
@@ -145,7 +175,8 @@ class InspectorService:
             "approved_updates": float(sum(count[True] for count in counts)),
             "refused_updates": float(sum(count[False] for count in counts)),
         }
-        is_ready = self._view.is_ready and self._head is not None
+        is_hung = any(worker.is_hung for worker in self._expander.workers)
+        is_ready = self._view.is_ready and self._head is not None and not is_hung
         return Status(
             "ready" if is_ready else "recovering",
             head.header.height,
@@ -173,7 +204,8 @@ class InspectorService:
         return None
 
     async def _delete_expired_seeds(self) -> None:
-        """Seeds also expire while the ledger is unreachable, so the cached head names the current rounds."""
+        """Only a confirmed head names the current rounds. Without one, seeds expire an interval late."""
+        await self._view.changes.wait_until(lambda: self._head is not None, EXPIRY_INTERVAL_SECONDS)
         while True:
             rounds = self._ledger.head.state.masked_rounds
             current_paths = {self._store.get_log(item.round_id, item.context).path for item in rounds}
@@ -196,17 +228,26 @@ async def _serve(options: ServiceOptions, ledger: LedgerClient, expander: Expand
         identity.key, inspector.handle_call, InspectorRequest, find_identity=inspector.find_identity
     )
     access_log = AccessLog(server, options.home.genesis.config, lambda: ledger.head.config)
-    await run_server(server, identity, access_log.run, identity.wait_for_replacement, inspector.run)
+    await run_server(
+        server,
+        identity,
+        access_log.run,
+        identity.wait_for_replacement,
+        partial(watch_workers, expander.workers),
+        inspector.run,
+    )
 
 
 async def run_inspector(options: ServiceOptions) -> None:
     retain_freed_memory()
     with (
         claim_directory(options, adopt=options.write_marker),
-        start_expander(count_usable_cores()) as expander,
+        start_workers(compute_worker_count(options.process_count), int) as workers,
     ):
         pool = ConnectionPool(options.home.load_signing_key(options.key_name), load_keys=options.load_keys)
         try:
-            await run_with_restarts(partial(_serve, options, options.create_ledger_client(pool), expander))
+            await run_with_restarts(
+                partial(_serve, options, options.create_ledger_client(pool), Expander(workers))
+            )
         finally:
             await pool.close()
