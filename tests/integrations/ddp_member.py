@@ -14,11 +14,14 @@ from transformers.distributed import DistributedConfig
 from fedvault import InvalidInputError
 from fedvault.adapters.base_weights import check_base_model
 from fedvault.cli.model_options import load_pinned_model
+from fedvault.integrations import ranks
 from fedvault.integrations.transformers import FedvaultCallback
 from tests.cluster.harness import SMALL_MODEL
 from tests.integrations.training import CrashCallback, CrashError, create_tiny_dataset, load_tiny_model
 
 home, output_directory, scenario = sys.argv[1:]
+# Each wait for the consortium then has heartbeats.
+ranks.HEARTBEAT_SECONDS = 0.01
 # The default rendezvous would listen on every network interface.
 torch.distributed.init_process_group(
     "gloo", f"file://{output_directory}/rendezvous", rank=int(os.environ["RANK"]), world_size=2

@@ -69,10 +69,10 @@ class OffsetClient(NumPyClient):
         return add_offsets(parameters, self.step)[: self.array_count], 1, {}
 
 
-def create_message_app(use_names):
+def create_message_app(use_names, action="default"):
     app = ClientApp()
 
-    @app.train()
+    @app.train(action)
     def train(message, context):
         assert message.content["config"]["server-round"] >= 1
         state = message.content["arrays"].to_torch_state_dict()
@@ -90,9 +90,9 @@ def cluster(create_module_cluster):
     return create_module_cluster()
 
 
-def run_one_round(cluster, flower_client, tensor_names):
+def run_one_round(cluster, flower_client, tensor_names, **options):
     round_number = cluster.get_client().get_model().next_round
-    options = {"last_round": round_number, "run_config": {"step": 0.01}, "allow_unchecked_model": True}
+    options |= {"last_round": round_number, "run_config": {"step": 0.01}, "allow_unchecked_model": True}
     return run_flower_client(
         flower_client, cluster.get_home(MEMBER), tensor_names=tensor_names, timeout=TIMEOUT, **options
     )
@@ -126,6 +126,11 @@ def test_each_client_kind_keeps_the_order_of_tensor_names(cluster, flower_client
         (OffsetClient(0.01, array_count=27), 28, "returned 27 arrays, expected 28"),
         (OffsetClient(0.01, array_count=0), 28, "returned 0 arrays, expected 28"),
         (OffsetClient(10), 28, "out_of_range"),
+        (
+            create_message_app(True, "finetune"),
+            28,
+            "no train function for the action 'default'.*train_action",
+        ),
         (NumPyClient(), 28, "does not implement"),
         (
             ClientApp(lambda context: OffsetClient(0.01).to_client(), [secaggplus_mod]),
@@ -138,6 +143,26 @@ def test_mistake_is_refused_before_anything_is_signed(cluster, flower_client, na
     with pytest.raises(InvalidInputError, match=message):
         run_one_round(cluster, flower_client, list(cluster.get_client().get_model().tensors)[:name_count])
     assert cluster.get_client().get_round().updates == []
+
+
+def test_named_actions_train_and_evaluate(cluster):
+    app, parent = create_message_app(True, "finetune"), cluster.get_client().get_model()
+
+    @app.evaluate("score")
+    def evaluate(message, context):
+        return Message(
+            RecordDict({"metrics": MetricRecord({"loss": 2.0, "num-examples": 1})}), reply_to=message
+        )
+
+    options = {"train_action": "finetune", "reported_metrics": ["loss"]}
+    with pytest.raises(InvalidInputError, match="evaluate_action"):
+        run_one_round(cluster, app, list(parent.tensors), **options)
+    with pytest.raises(InvalidInputError, match="train_action is 'finetune'"):
+        run_one_round(cluster, OffsetClient(0.01), list(parent.tensors), **options)
+    with training.run_peers(cluster, [parent.next_round]):
+        model = run_one_round(cluster, app, list(parent.tensors), evaluate_action="score", **options)
+    assert MEMBER in [item.member for item in model.manifest.inputs]
+    assert [item.metrics for item in cluster.get_client().list_metrics()] == [{"loss": 2.0}] * 2
 
 
 def test_layers_that_are_sorted_as_text_are_refused(create_cluster, tmp_path):

@@ -1,7 +1,6 @@
 """run_flower_client signs only updates that the client trained from the parameters that it received."""
 
 from concurrent.futures import ThreadPoolExecutor
-from unittest import mock
 
 import pytest
 
@@ -13,15 +12,13 @@ import torch
 from flwr.client import NumPyClient
 from peft import LoraConfig, get_peft_model, get_peft_model_state_dict, set_peft_model_state_dict
 from safetensors.numpy import load_file
-from torch.optim.optimizer import register_optimizer_step_post_hook
 from transformers import LlamaConfig, LlamaForCausalLM
 
 from fedvault import InvalidInputError
-from fedvault.adapters.peft_models import get_adapter_parameters, load_adapter_tensors
+from fedvault.adapters.peft_models import load_adapter_tensors
 from fedvault.cli.model_options import load_pinned_model
 from fedvault.integrations.flower import run_flower_client
 from fedvault.integrations.model_observer import ModelObserver
-from fedvault.integrations.participant import Participant
 from tests.cluster.harness import SMALL_MODEL, TIMEOUT
 from tests.integrations import training
 
@@ -112,13 +109,6 @@ def test_client_that_loads_only_the_first_parameters_is_refused(cluster):
     )
 
 
-def test_optimizer_hook_that_restores_local_weights_is_refused(cluster):
-    flower_client = TrainingClient()
-    with register_optimizer_step_post_hook(training.create_restoring_hook(flower_client.model)):
-        assert_refused(cluster, flower_client, "restore_weights changes the adapter")
-        run_rounds(cluster, flower_client, 1, allow_unchecked_model=True)
-
-
 def test_client_that_also_trains_a_base_weight_is_refused(cluster):
     flower_client = TrainingClient()
     flower_client.model.lm_head.requires_grad_(True)
@@ -135,47 +125,10 @@ def test_16_bit_adapter_does_not_submit_the_rounding_of_its_parent(cluster):
         assert np.array_equal(update[name], values) == ("lora_A" in name)
 
 
-def test_slow_weights_of_an_earlier_round_move_to_the_received_weights(cluster):
-    model, parent = training.load_tiny_model(), cluster.get_client().get_model()
-    load_adapter_tensors(model, parent.tensors)
-    parameters = get_adapter_parameters(model)
-    optimizer = torch.optim.SGD(parameters)
-    for parameter in parameters:
-        optimizer.state[parameter] = {"slow": 0.9 * parameter.detach(), "moment": torch.ones_like(parameter)}
-    with ModelObserver(parent.spec, parent.tensors, None).observe_models():
-        model(torch.arange(4)[None])
-        optimizer.step()
-        received = [parameter.detach().clone() for parameter in parameters]
-        for parameter in parameters:
-            parameter.detach().mul_(1.01)
-        optimizer.step()
-    for parameter, values in zip(parameters, received, strict=True):
-        assert torch.equal(optimizer.state[parameter]["slow"], values)
-        assert optimizer.state[parameter]["moment"].eq(1).all()
-
-
 def test_client_is_called_once_per_round(cluster):
     flower_client = TrainingClient()
     run_rounds(cluster, flower_client, 3)
     assert flower_client.call_count == 3
-
-
-@pytest.mark.parametrize("noise_scale", [0.0, 0.05])
-def test_client_that_repeats_its_direction_is_probed_once_and_accepted(cluster, noise_scale):
-    generator = np.random.default_rng(0)
-    flower_client = ElementwiseClient(lambda array: array + generator.normal(0.2, noise_scale, array.shape))
-    run_rounds(cluster, flower_client, 3, allow_unchecked_model=True)
-    assert flower_client.call_count == 4
-
-
-def test_second_call_gets_only_the_remaining_time(cluster):
-    flower_client = ElementwiseClient(lambda array: array + 0.2)
-    with (
-        mock.patch.object(flower_client, "fit", wraps=flower_client.fit) as fit,
-        mock.patch.object(Participant, "read_training_seconds", lambda _: 900.0 - 100 * fit.call_count),
-    ):
-        run_rounds(cluster, flower_client, 3, allow_unchecked_model=True)
-    assert [call.args[1]["max-seconds"] for call in fit.call_args_list] == [900, 800, 700, 600]
 
 
 class OtherThreadClient(TrainingClient):
@@ -186,24 +139,7 @@ class OtherThreadClient(TrainingClient):
             return thread.submit(super().fit, parameters, config).result()
 
 
-@pytest.mark.parametrize("load_count", [0, 1])
-def test_unchecked_client_that_ignores_the_parameters_is_refused(cluster, load_count):
-    flower_client = OtherThreadClient(load_count)
-    assert_refused(cluster, flower_client, "does not depend", load_count, allow_unchecked_model=True)
-
-
-def test_unchecked_client_that_ignores_the_parameters_is_refused_after_a_missed_round(create_cluster):
-    cluster = create_cluster(rounds={"min_updates": 3, "deadline_seconds": 5})
-    parent = cluster.run_round(cluster.members[1:])
-    # The client's own checkpoint is nearer to the parent than to model 0.
-    arrays = [parent.tensors[name] + np.float32(1e-4) for name in sorted(parent.tensors)]
-    flower_client = ElementwiseClient(None)
-    flower_client.fit = lambda parameters, config: (arrays, 1, {})
-    with pytest.raises(InvalidInputError, match="does not depend"):
-        run_rounds(cluster, flower_client, 1, allow_unchecked_model=True)
-
-
-def test_unchecked_client_whose_updates_are_nearest_to_the_parent_is_called_once_per_round(cluster):
+def test_unchecked_client_is_called_once_per_round(cluster):
     flower_client = OtherThreadClient()
     run_rounds(cluster, flower_client, 3, allow_unchecked_model=True)
     assert flower_client.call_count == 3
@@ -238,8 +174,6 @@ def test_other_order_of_equal_shapes_is_refused(cluster, reorders_input):
     [
         pytest.param(lambda model: model, id="call"),
         pytest.param(lambda model: torch.compile(model, backend="eager"), id="compiled"),
-        pytest.param(lambda model: model.forward, id="forward"),
-        pytest.param(lambda model: model.model, id="inner_model"),
     ],
 )
 def test_client_is_refused_once_its_base_model_differs(cluster, get_forward):
@@ -248,6 +182,13 @@ def test_client_is_refused_once_its_base_model_differs(cluster, get_forward):
     run_rounds(cluster, flower_client, 1)
     flower_client.model.get_base_model().model.norm.weight.data *= 2
     assert_refused(cluster, flower_client, "model.norm.weight differs")
+
+
+@pytest.mark.parametrize("attribute", ["forward", "model"])
+def test_client_that_bypasses_the_call_of_its_peft_model_is_refused_by_default(cluster, attribute):
+    flower_client = TrainingClient()
+    flower_client.forward = getattr(flower_client.model, attribute)
+    assert_refused(cluster, flower_client, r"called as model\(...\)")
 
 
 def test_other_lora_alpha_is_refused(cluster):
@@ -293,19 +234,19 @@ def test_tied_parameter_may_hold_the_values_of_either_name(tmp_path):
     start["base_model.model.lm_head.weight"] += 1
     observer = ModelObserver(load_pinned_model(tmp_path / "initial", None, None)[0], start, None)
     load_adapter_tensors(model, start)
-    with observer.observe_models():
+    with observer.observe_evaluation():
         model(input_ids=torch.zeros(1, 2, dtype=torch.long))
-    assert observer.check_update(start)
+    assert observer.check_evaluation()
 
 
 def test_evaluation_may_begin_with_a_reference_pass(cluster):
     parent, model = cluster.get_client().get_model(), training.load_tiny_model()
     load_adapter_tensors(model, parent.tensors)
     observer, rows = ModelObserver(parent.spec, parent.tensors, None), torch.zeros(1, 2, dtype=torch.long)
-    with observer.observe_models(needs_gradients=False), torch.no_grad():
+    with observer.observe_evaluation(), torch.no_grad():
         with model.disable_adapter():
             model(input_ids=rows)
         with pytest.raises(InvalidInputError, match="disabled in every forward pass"):
-            observer.check_models()
+            observer.check_evaluation()
         model(input_ids=rows)
-    assert observer.check_models()
+    assert observer.check_evaluation()

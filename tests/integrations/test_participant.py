@@ -3,15 +3,13 @@
 import logging
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
 from dataclasses import replace
-from functools import partial
 from unittest import mock
 
-import numpy as np
 import pytest
 
-from fedvault import Client, InvalidInputError, RefusedError, UnavailableError
+from fedvault import Client, InvalidInputError, UnavailableError
 from fedvault.adapters.directory import WEIGHTS_FILE
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
@@ -53,14 +51,16 @@ def test_restart_submits_the_signed_bytes(cluster, participant, is_saved_before_
     parent = participant.join()
     storage_nodes = cluster.list_names("storage")
     update = cluster.create_update(MEMBER, parent.next_round, parent)
-    before_attempt = mock.Mock()
+    earlier = Participant(cluster.get_home(MEMBER), timeout=3)
+    wait_for_parent = mock.patch.object(
+        Client, "wait_for_parent", autospec=True, side_effect=Client.wait_for_parent
+    )
 
     def is_blocked(stages):
-        """The fourth request waits for the round, after those that check the task, join and submit."""
-        return before_attempt.call_count >= 4 if is_saved_before_crash else UPLOAD_STAGE in stages
+        """The second wait for a parent follows the submission."""
+        return waits.call_count >= 2 if is_saved_before_crash else UPLOAD_STAGE in stages
 
-    earlier = Participant(cluster.get_home(MEMBER), timeout=3, before_attempt=before_attempt)
-    with closing(earlier), defer_timeouts(is_blocked):
+    with closing(earlier), wait_for_parent as waits, defer_timeouts(is_blocked):
         earlier.join()
         if is_saved_before_crash:
             cluster.get_client(MEMBER).submit_update(update, parent.next_round)
@@ -228,38 +228,6 @@ def test_round_starts_without_momentum_if_the_previous_model_is_lost(create_clus
     assert "round 3 starts without momentum" in caplog.text
 
 
-def test_repeated_training_is_refused_if_the_model_of_its_earlier_momentum_is_lost(
-    create_cluster, monkeypatch
-):
-    """The second training starts without momentum, and so ends far from the first."""
-    cluster = create_cluster(plan={"momentum": 0.8})
-    cluster.run_round()
-    parent, generator = cluster.run_round(), np.random.default_rng(0)
-
-    def train(participant):
-        return {name: values + training[name] for name, values in participant.start_tensors.items()}
-
-    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
-        participant.join()
-        training = {
-            name: (values - parent.tensors[name]).std() * generator.standard_normal(values.shape, np.float32)
-            for name, values in participant.start_tensors.items()
-        }
-        submit_other_updates(cluster, parent)
-        participant.complete_round(3, train(participant))
-    execute_proposal(cluster, "--rollback", 2)
-    delete_round_shards(cluster, 1)
-    monkeypatch.setattr("fedvault.integrations.participant.MOMENTUM_TIMEOUT_SECONDS", 2)
-    monkeypatch.setattr("fedvault.client.disclosure.MOMENTUM_READ_TIMEOUT_SECONDS", 2)
-    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
-        restored = participant.join()
-        assert all((participant.start_tensors[name] == item).all() for name, item in parent.tensors.items())
-        submit_update = partial(cluster.get_client(MEMBER).submit_update, parent=restored, timeout=TIMEOUT)
-        with pytest.raises(RefusedError, match="nearly equals"):
-            submit_update(train(participant))
-        assert submit_update(cluster.create_update(MEMBER, 7, restored)).round_number == restored.next_round
-
-
 def test_joining_member_waits_for_its_first_round(create_cluster, caplog):
     cluster = create_cluster(plan={"momentum": 0.5})
     cluster.run_round()
@@ -295,6 +263,28 @@ def test_pending_update_from_another_parent_is_discarded(cluster, participant):
     with mock.patch.object(Client, "submit_update", side_effect=AssertionError):
         assert participant.join().next_round == parent.next_round
     assert not list((cluster.get_home(MEMBER) / PENDING_DIRECTORY_NAME).iterdir())
+
+
+@pytest.mark.parametrize("timeout", [None, 86400])
+def test_transfers_get_the_whole_timeout(cluster, timeout):
+    """An attempt that is cancelled earlier would start its transfer again."""
+    with closing(Participant(cluster.get_home(MEMBER), timeout=timeout)) as participant, ExitStack() as stack:
+        download, upload = (
+            stack.enter_context(
+                mock.patch.object(Client, name, autospec=True, side_effect=getattr(Client, name))
+            )
+            for name in ("wait_for_parent", "submit_update")
+        )
+        parent = participant.join()
+        with ThreadPoolExecutor() as executor:
+            future = executor.submit(
+                participant.complete_round, parent.next_round, cluster.create_update(MEMBER, 97, parent)
+            )
+            wait_until(lambda: upload.called or future.done())
+            timeouts = [download.call_args.args[2], upload.call_args.kwargs["timeout"]]
+            submit_other_updates(cluster, parent)
+            future.result()
+    assert timeouts == [timeout and pytest.approx(timeout, rel=0.01)] * 2
 
 
 def test_timeout_also_limits_a_report_of_metrics(cluster):
@@ -380,25 +370,3 @@ def test_signed_pending_update_of_release_0_2_is_submitted(cluster, participant)
     submit_other_updates(cluster, parent)
     assert participant.join().round_number == parent.next_round
     assert client.get_update(parent.next_round, MEMBER, timeout=TIMEOUT).payload == payload
-
-
-def test_member_that_cannot_compare_its_update_misses_only_that_parent(create_cluster, caplog):
-    """A round closes at its deadline only with three updates, so each has the three that the test submits."""
-    cluster = create_cluster(allow_erasure=True, rounds={"deadline_seconds": 1, "grace_seconds": 1})
-    cluster.run_round(cluster.members[:3])
-    cluster.delete_from_home(MEMBER, "training")
-    execute_proposal(cluster, "--erase", 1, MEMBER, "--rollback", 0)
-    with (
-        closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant,
-        ThreadPoolExecutor() as executor,
-    ):
-        parent = participant.join()
-        future = executor.submit(participant.complete_round, 3, cluster.create_update(MEMBER, 3, parent))
-        wait_until(lambda: "cannot compare" in caplog.text or future.done())
-        cluster.run_round(cluster.members[1:])
-        assert future.result().round_number == 3
-        update = cluster.create_update(MEMBER, 4, future.result())
-        future = executor.submit(participant.complete_round, 4, update)
-        wait_until(lambda: cluster.get_client().get_round(4).updates or future.done())
-        assert MEMBER in [item.member for item in cluster.run_round(cluster.members[1:3]).manifest.inputs]
-        assert future.result().round_number == 4

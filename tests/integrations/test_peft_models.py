@@ -129,7 +129,7 @@ def test_unpinned_spec_is_checked_by_the_hub_name_of_its_base(tmp_path):
     model.save_pretrained(tmp_path)
     spec = create_spec(tmp_path)[0]
     check_base_model(model, spec)
-    with pytest.raises(InvalidInputError, match=r"cache lacks .*example-org/tiny-llama"):
+    with pytest.raises(InvalidInputError, match=r"example-org/tiny-llama.* Hugging Face cache /.*HF_HOME"):
         check_base_model(model, create_spec(SMALL_MODEL)[0])
     model.get_base_model().transformer.ln_f.weight.data = torch.zeros(768)
     with pytest.raises(InvalidInputError, match="differs from the named checkpoint"):
@@ -149,20 +149,15 @@ def test_client_checks_a_submitted_model(cluster):
     assert client.submit_update(SMALL_MODEL.parent / "trained", parent=parent) == certificate
 
 
-@pytest.mark.parametrize(
-    "convert_tensor", [torch.clone, lambda tensor: tensor.numpy().copy()], ids=["torch", "numpy"]
-)
-def test_mapping_from_a_model_with_another_alpha_is_refused(cluster, convert_tensor):
-    client, config = cluster.get_client("member-00"), LoraConfig.from_pretrained(SMALL_MODEL)
-    parent = client.get_model()
-    config.lora_alpha *= 8
-    model = training.load_tiny_model(config=config)
-    load_adapter_tensors(model, {name: values + 0.123 for name, values in parent.tensors.items()})
-    tensors = {name: convert_tensor(item) for name, item in get_adapter_tensors(model, parent.spec).items()}
-    with pytest.raises(InvalidInputError, match=r"PeftModel in this process.*lora_alpha"):
-        client.submit_update(tensors, parent=parent)
-    assert client.get_round().updates == []
-    # Rescaled factors have the same effect under the spec's alpha.
-    client.submit_update(
-        {name: item * (8 if "lora_B" in name else 1) for name, item in tensors.items()}, parent=parent
+def test_wrapper_of_opacus_and_its_prefix_are_accepted(tmp_path):
+    spec = create_pinned_spec(tmp_path, load_base_model())
+    model, wrapper = (
+        PeftModel.from_pretrained(load_base_model(), tmp_path, is_trainable=True),
+        torch.nn.Module(),
     )
+    # GradSampleModule has this attribute, and DDP can be inside or outside it.
+    wrapper._module = model
+    outer = torch.nn.ModuleDict({"module": wrapper})
+    for item in (wrapper, outer):
+        parameters = {name: value for name, value in item.named_parameters() if value.requires_grad}
+        assert build_payload(item, spec) == build_payload(parameters, spec) == build_payload(tmp_path, spec)

@@ -72,17 +72,13 @@ def test_trainer_of_a_16_bit_task_resumes(create_task, tmp_path):
     assert len(task.get_models(MEMBER)) == 3
 
 
-def raise_crash_error():
-    raise training.CrashError
-
-
 def test_resumed_round_has_a_whole_epoch_after_a_round_that_was_cut_short(create_task, tmp_path, monkeypatch):
     """Round 1 has 1 of an epoch's 4 steps, and the checkpoint is that of round 2's end."""
     answers = iter([True])
     monkeypatch.setattr(Deadline, "is_update_due", lambda deadline: next(answers, False))
     task = create_task(last_round=3)
     crashed, _ = create_trainer(task, tmp_path, save_strategy="epoch")
-    crashed.add_callback(StepActions({5: raise_crash_error}))
+    crashed.add_callback(StepActions({5: training.raise_crash_error}))
     with task.run_responding_peers():
         with pytest.raises(training.CrashError):
             crashed.train()
@@ -125,7 +121,7 @@ def test_second_resume_does_not_submit_the_rounding_of_a_16_bit_adapter(create_t
             crashed, _ = create_trainer(
                 task, tmp_path, model=load_bfloat16_model(), save_strategy="steps", save_steps=2
             )
-            crashed.add_callback(StepActions({crash_step: raise_crash_error}))
+            crashed.add_callback(StepActions({crash_step: training.raise_crash_error}))
             with pytest.raises(training.CrashError):
                 crashed.train(resume_from_checkpoint=bool(index))
         create_trainer(task, tmp_path, model=load_bfloat16_model())[0].train(resume_from_checkpoint=True)
@@ -195,7 +191,7 @@ def test_compiled_model_of_model_init_is_saved_and_resumed(create_task, tmp_path
     with pytest.raises(training.CrashError):
         crashed.train()
     assert_checkpoint_has_adapter(crashed, task, tmp_path / "checkpoint-2")
-    resumed.add_callback(StepActions({2: raise_crash_error}))
+    resumed.add_callback(StepActions({2: training.raise_crash_error}))
     with pytest.raises(training.CrashError):
         resumed.train(resume_from_checkpoint=True)
     assert_checkpoint_has_adapter(resumed, task, tmp_path / "checkpoint-2")
@@ -230,26 +226,6 @@ def test_preempted_trainer_submits_its_round_after_the_resume(create_task, tmp_p
         resumed, recorder = create_trainer(task, tmp_path)
         resumed.train(resume_from_checkpoint=True)
     assert (len(task.get_models(MEMBER)), len(recorder.adapters)) == (2, 4 - completed_step_count)
-
-
-def test_resume_keeps_a_checkpoint_from_after_a_layerwise_optimizers_backward_pass(create_task, tmp_path):
-    task = create_task(steps=4, last_round=1)
-    preempted, _ = create_trainer(task, tmp_path, enable_jit_checkpoint=True)
-
-    def step_parameter(parameter):
-        parameter.detach().sub_(0.01 * parameter.grad.sign())
-        if preempted.state.global_step == 2:
-            get_jit_manager(preempted)._enable_checkpoint()
-
-    for parameter in get_adapter_parameters(preempted.model):
-        parameter.register_post_accumulate_grad_hook(step_parameter)
-    with task.run_responding_peers():
-        preempted.train()
-        resumed, recorder = create_trainer(task, tmp_path)
-        resumed.train(resume_from_checkpoint=True)
-    expected = load_file(tmp_path / "checkpoint-2" / "adapter_model.safetensors")
-    assert_equal_tensors(recorder.adapters[0], expected)
-    assert (len(task.get_models(MEMBER)), len(recorder.adapters)) == (2, 2)
 
 
 def test_preemption_does_not_hide_a_callbacks_overwrite(create_task, tmp_path):

@@ -1,5 +1,6 @@
 """Retracted training reaches no later update, and a repeated update stalls no round."""
 
+import random
 from contextlib import closing
 from unittest import mock
 
@@ -8,14 +9,15 @@ import pytest
 pytest.importorskip("flwr")
 pytest.importorskip("peft")
 
+import numpy as np
 import torch
 from flwr.app import ConfigRecord
 from flwr.client import NumPyClient
 from flwr.clientapp import ClientApp
+from transformers import set_seed
 
 from fedvault import Client, InvalidInputError, RefusedError
 from fedvault.adapters.peft_models import load_adapter_tensors
-from fedvault.integrations import optimizers
 from fedvault.integrations.deadlines import Deadline
 from fedvault.integrations.flower import run_flower_client
 from fedvault.integrations.participant import Participant
@@ -107,18 +109,6 @@ def test_revocation_before_the_close_clears_the_optimizer(create_task, tmp_path,
     assert "round 1 was revoked, so the optimizer's state is cleared" in caplog.text
 
 
-def test_state_of_wrapped_optimizers_is_cleared():
-    inner = [torch.optim.Adam([torch.zeros(2)]) for _ in range(3)]
-    wrapper = torch.optim.SGD([torch.zeros(1)])
-    wrapper.base, wrapper.by_layer, wrapper.parts = inner[0], {"layer": inner[1]}, [inner[2], wrapper]
-    for optimizer in inner:
-        optimizer.param_groups[0]["params"][0].grad = torch.ones(2)
-        optimizer.step()
-    assert all(optimizer.state for optimizer in inner)
-    optimizers.clear_state(wrapper)
-    assert not any(optimizer.state for optimizer in inner)
-
-
 class StatefulClient(NumPyClient):
     """A client that keeps one optimizer for all rounds."""
 
@@ -163,8 +153,9 @@ def test_rollback_clears_the_optimizer_and_the_context_of_a_flower_client(create
     )
 
 
-def run_callback(task, directory, **options):
-    create_trainer(task, directory, **options)[0].train()
+def run_callback(task, directory):
+    """Its training is the same in every round and task."""
+    create_poisoned_trainer(task, directory, 0).train()
 
 
 def run_flower(task, directory):
@@ -180,6 +171,53 @@ def test_repeated_experiment_trains_further_instead_of_waiting(create_task, tmp_
             run_script(task, tmp_path)
         assert len(task.get_models(MEMBER)) == 2
         assert caplog.text.count("round 1 needs further training") == (task is not first)
+
+
+@pytest.mark.parametrize("strategy", ["random", "group_by_length"])
+def test_trainer_with_the_same_seed_has_another_data_order_after_a_rollback_and_in_another_task(
+    create_task, tmp_path, strategy
+):
+    def read_order(task):
+        trainer, rows = create_trainer(task, tmp_path, train_sampling_strategy=strategy)[0], []
+        collate_rows = trainer.data_collator
+
+        def record_rows(batch):
+            rows.extend(tuple(row["input_ids"].tolist()) for row in batch)
+            return collate_rows(batch)
+
+        trainer.data_collator = record_rows
+        trainer.add_callback(StepActions({3: training.raise_crash_error}))
+        with pytest.raises(training.CrashError):
+            trainer.train()
+        return tuple(rows)
+
+    task = create_task()
+    first = read_order(task)
+    assert read_order(task) == first
+    with task.run_responding_peers():
+        run_callback(task, tmp_path)
+    task.roll_back(0)
+    orders = {first, read_order(task), read_order(create_task(model_of=task))}
+    assert len(orders) == 3 and len({frozenset(order) for order in orders}) == 1
+
+
+def test_flower_client_with_the_same_seed_draws_other_numbers_in_another_task(create_task):
+    def draw_numbers(task, seed):
+        def get_rows(round_number):
+            numbers.extend((random.random(), np.random.random(), torch.rand(1).item()))
+            raise training.CrashError
+
+        client, numbers = StatefulClient(task, get_rows), []
+        set_seed(seed)
+        with pytest.raises(training.CrashError):
+            run_flower_client(client, task.home, tensor_names=client.names, task=task.name, timeout=TIMEOUT)
+        return numbers
+
+    task = create_task()
+    first = draw_numbers(task, 0)
+    assert draw_numbers(task, 0) == first
+    # The numbers still depend on the client's own seed, which may be secret.
+    assert len({*first, *draw_numbers(task, 1), *draw_numbers(create_task(), 0)}) == 9
 
 
 @pytest.mark.parametrize("plan", [{}, {"steps": 4}])

@@ -8,6 +8,7 @@ pytest.importorskip("peft")
 
 import torch
 from torch.optim.lr_scheduler import ConstantLR, CyclicLR, LambdaLR, LinearLR, OneCycleLR, SequentialLR
+from transformers import TrainerState
 
 from fedvault import InvalidInputError
 from tests.integrations import training
@@ -48,6 +49,29 @@ def test_schedule_and_fractional_intervals_have_the_length_of_the_plan(create_ta
         trainer.train()
     assert_factors(recorder, [0, 0.5, *list_decay(range(6), 6)])
     assert [entry["step"] for entry in trainer.state.log_history if "loss" in entry] == [4, 8]
+
+
+@pytest.mark.parametrize(
+    ("plan", "expected_line"),
+    [({"steps": 4}, "training_steps: 8"), ({}, "num_epochs: 2")],
+    ids=["steps", "epochs"],
+)
+def test_reports_have_the_length_of_the_plan(create_task, tmp_path, plan, expected_line):
+    task = create_task(last_round=2, **plan)
+    trainer, _ = create_trainer(task, tmp_path, save_strategy="steps", save_steps=3)
+    with task.run_responding_peers():
+        metrics = trainer.train().metrics
+    trainer.create_model_card()
+    assert f"- {expected_line}\n" in (tmp_path / "README.md").read_text()
+    for report in (metrics, trainer.state.log_history[-1]):
+        assert report["train_samples_per_second"] == pytest.approx(
+            2 * report["train_steps_per_second"], abs=0.01
+        )
+    for state in (
+        trainer.state,
+        TrainerState.load_from_json(tmp_path / "checkpoint-3" / "trainer_state.json"),
+    ):
+        assert (state.max_steps, state.num_train_epochs) == (8, 2)
 
 
 @with_steps_or_epochs

@@ -1,8 +1,6 @@
 """FedvaultCallback signs only updates that started from the round's parent and were trained for the round."""
 
 import json
-from contextlib import nullcontext
-from types import SimpleNamespace
 
 import pytest
 
@@ -10,12 +8,10 @@ pytest.importorskip("peft")
 
 import numpy as np
 import torch
-from torch.optim.optimizer import register_optimizer_step_post_hook
 from transformers import Trainer, TrainerCallback, TrainingArguments
 
 from fedvault import InvalidInputError
 from fedvault.adapters.peft_models import get_adapter_tensors, load_adapter_tensors
-from fedvault.integrations.optimizers import check_optimizer, restore_training_weights
 from fedvault.integrations.transformers import FedvaultCallback
 from tests.cluster.harness import TIMEOUT
 from tests.integrations import training
@@ -52,6 +48,7 @@ class Member:
         *,
         steps_per_round=None,
         create_optimizer=None,
+        optimizer_class=None,
         callbacks=(),
         allow_unchecked_model=False,
         **arguments,
@@ -65,6 +62,7 @@ class Member:
             train_dataset=dataset,
             eval_dataset=dataset,
             optimizers=(create_optimizer and create_optimizer(get_trainable_parameters(model)), None),
+            optimizer_cls_and_kwargs=optimizer_class and (optimizer_class, {}),
             callbacks=[
                 FedvaultCallback(
                     self.home,
@@ -117,164 +115,83 @@ def get_trainable_parameters(model):
     return [parameter for parameter in model.parameters() if parameter.requires_grad]
 
 
-class MasterWeightAdam(torch.optim.Adam):
-    """An optimizer of copies of the parameters, as in a mixed precision engine."""
-
-    def __init__(self, parameters):
-        self.copies = {parameter: parameter.detach().clone() for parameter in parameters}
-        super().__init__(self.copies.values(), LEARNING_RATE)
-
-    @torch.no_grad()
-    def step(self, closure=None):
-        for parameter, copy in self.copies.items():
-            copy.grad = parameter.grad
-        super().step()
-        for parameter, copy in self.copies.items():
-            parameter.copy_(copy)
-
-
 class LookaheadAdam(torch.optim.Adam):
-    """An optimizer that moves the parameters halfway back to slow weights in every third step."""
+    """Moves the parameters halfway back to slow weights, which are outside its state."""
 
     def __init__(self, parameters):
         super().__init__(parameters, LEARNING_RATE)
-
-    def get_slow_weights(self, parameter):
-        return self.state[parameter].setdefault("slow", parameter.detach().clone())
+        self.copies = {item: item.detach().clone() for group in self.param_groups for item in group["params"]}
 
     @torch.no_grad()
     def step(self, closure=None):
         super().step()
-        for parameter, state in self.state.items():
-            if state["step"] % 3 == 0:
-                parameter.copy_(self.get_slow_weights(parameter).lerp_(parameter, 0.5))
+        for parameter, copy in self.copies.items():
+            parameter.copy_(copy.lerp_(parameter, 0.5))
 
 
-class AttributeLookaheadAdam(LookaheadAdam):
-    """A LookaheadAdam whose slow weights are outside `state`."""
-
-    def __init__(self, parameters):
-        super().__init__(parameters)
-        self.get_slow_weights = {parameter: parameter.detach().clone() for parameter in parameters}.get
-
-
-class LazyLookaheadAdam(LookaheadAdam):
-    """A LookaheadAdam that creates its slow weights outside `state` in its third step."""
-
-    def get_slow_weights(self, parameter):
-        return vars(self).setdefault("slow_weights", {}).setdefault(parameter, parameter.detach().clone())
-
-
-SLOW_WEIGHTS = {}
-
-
-def get_global_copy(parameter):
-    return SLOW_WEIGHTS.setdefault(parameter, parameter.detach().clone())
-
-
-class GlobalLookaheadAdam(LookaheadAdam):
-    """A LookaheadAdam whose method calls a function that keeps the slow weights in a global variable."""
-
-    def __init__(self, parameters):
-        super().__init__(parameters)
-        SLOW_WEIGHTS.clear()
-
-    def get_slow_weights(self, parameter):
-        return get_global_copy(parameter)
-
-
-def create_global_lookahead(parameters):
-    """Its function reaches the slow weights through a module."""
-    optimizer = LookaheadAdam(parameters)
-    training.slow_weights = {parameter: parameter.detach().clone() for parameter in parameters}
-    optimizer.get_slow_weights = lambda parameter: training.slow_weights[parameter]
-    return optimizer
-
-
-def create_class_lookahead(parameters):
-    class ClassLookaheadAdam(LookaheadAdam):
-        get_slow_weights = {parameter: parameter.detach().clone() for parameter in parameters}.get
-
-    return ClassLookaheadAdam(parameters)
-
-
-def create_closure_lookahead(parameters):
-    copies = {parameter: parameter.detach().clone() for parameter in parameters}
-    optimizer = LookaheadAdam(parameters)
-    optimizer.get_slow_weights = lambda parameter: copies[parameter]
-    return optimizer
-
-
-def create_nested_lookahead(parameters):
-    optimizer = LookaheadAdam(parameters)
-    optimizer.average = SimpleNamespace(weights=[parameter.detach().clone() for parameter in parameters])
-    return optimizer
+def create_master_weight_adam(parameters):
+    return torch.optim.Adam([parameter.detach().clone() for parameter in parameters])
 
 
 @pytest.mark.parametrize(
-    ("create_optimizer", "message"),
+    ("options", "message"),
     [
-        (create_closure_lookahead, "Adam.get_slow_weights has tensors"),
-        (create_nested_lookahead, "Adam.average has tensors"),
-        (GlobalLookaheadAdam, r"GlobalLookaheadAdam\.\w+ has tensors"),
-        (create_global_lookahead, "Adam.get_slow_weights has tensors"),
-        (create_class_lookahead, "Adam.get_slow_weights has tensors"),
-        (MasterWeightAdam, "other tensors than the adapter"),
-        (AttributeLookaheadAdam, "Adam.get_slow_weights has tensors"),
-        (LazyLookaheadAdam, "Adam.slow_weights has tensors"),
+        ({"create_optimizer": LookaheadAdam}, "LookaheadAdam is not Adam, AdamW or SGD"),
+        ({"create_optimizer": torch.optim.RMSprop}, "optimizer_cls_and_kwargs"),
+        ({"create_optimizer": create_master_weight_adam}, "other tensors than the adapter"),
     ],
 )
-def test_inaccessible_copy_of_the_weights_is_refused(member, create_optimizer, message):
+def test_optimizer_that_cannot_be_rebuilt_is_refused(member, options, message):
     with pytest.raises(InvalidInputError, match=message):
-        member.create_trainer(create_optimizer=create_optimizer).train()
+        member.create_trainer(**options).train()
     member.assert_trained_rounds(0)
 
 
-def test_global_tensors_that_the_optimizer_does_not_use_are_accepted(monkeypatch):
-    """The optimizer's methods use `self.state`, which has the name of the global variable."""
-    parameter = torch.nn.Parameter(torch.ones(4, 4))
-    monkeypatch.setitem(globals(), "state", [torch.ones(4, 4)])
-    monkeypatch.setitem(SLOW_WEIGHTS, "other", torch.ones(4, 4))
-    check_optimizer(LookaheadAdam([parameter]), [parameter])
-    with pytest.raises(InvalidInputError, match="get_copy has tensors"):
-        check_optimizer(
-            type("Other", (LookaheadAdam,), {"get_copy": get_global_copy})([parameter]), [parameter]
-        )
+def test_optimizer_with_other_arguments_than_the_trainers_is_refused(member):
+    trainer = member.create_trainer(optim="rmsprop")
+    trainer.optimizer = torch.optim.RMSprop(trainer.create_optimizer().param_groups, alpha=0.5)
+    with pytest.raises(InvalidInputError, match="create_optimizer does not create it"):
+        trainer.train()
 
 
-@pytest.mark.parametrize("crash_step", [2, 3])
-def test_overwrite_before_or_after_a_resume_is_refused(member, crash_step):
-    member.train_until_crash(crash_step, create_optimizer=LazyLookaheadAdam)
-    with pytest.raises(InvalidInputError, match=r"outside optimizer\.state"):
-        member.create_trainer(create_optimizer=AttributeLookaheadAdam).train(resume_from_checkpoint=True)
-    member.assert_trained_rounds(0)
-
-
-@pytest.mark.parametrize("module_name", ["torch.optim", "schedulefree", "transformers.optimization"])
-def test_every_optimizer_of_a_library_is_accepted(module_name):
-    module = pytest.importorskip(module_name)
-    classes = [item for item in vars(module).values() if isinstance(item, type)]
-    classes = [item for item in classes if torch.optim.Optimizer in item.__mro__[1:]]
-    assert classes
-    for create_optimizer in classes:
-        layer = torch.nn.Embedding(8, 8, sparse=create_optimizer is torch.optim.SparseAdam)
-        optimizer = create_optimizer([layer.weight])
-        restore_training_weights(optimizer)
-
-        def compute_loss(layer=layer):
-            layer.zero_grad()
-            with torch.enable_grad():
-                (loss := layer(torch.arange(8)).square().sum()).backward()
-            return loss.detach()
-
-        for _ in range(3):
-            check_optimizer(optimizer, [layer.weight])
-            optimizer.step(compute_loss)
+def test_layer_wise_optimizer_is_refused(member):
+    trainer = member.create_trainer(create_optimizer=torch.optim.RMSprop, optim="galore_adamw_layerwise")
+    with pytest.raises(InvalidInputError, match="runs in the backward pass"):
+        trainer.train()
 
 
 def test_lookahead_trains_from_each_parent(member):
-    member.create_trainer(create_optimizer=LookaheadAdam, num_train_epochs=3).train()
+    member.create_trainer(optimizer_class=LookaheadAdam, num_train_epochs=3).train()
     member.assert_trained_rounds(3)
+
+
+@pytest.mark.parametrize("crash_step", [2, 3])
+def test_rebuilt_optimizer_trains_from_each_parent_after_a_resume(member, crash_step):
+    member.train_until_crash(crash_step, optimizer_class=LookaheadAdam)
+    member.create_trainer(optimizer_class=LookaheadAdam).train(resume_from_checkpoint=True)
+    member.assert_trained_rounds(2)
+
+
+@pytest.mark.parametrize(
+    ("optimizer_name", "expected_step_count"),
+    [("adamw_torch", 7), ("adamw_bnb_8bit", 7), ("rmsprop", 3), ("adagrad", 3), ("adafactor", 3)],
+)
+def test_only_adam_keeps_its_state_and_each_optimizer_follows_the_schedule(
+    member, optimizer_name, expected_step_count
+):
+    steps = []
+
+    class StateRecorder(TrainerCallback):
+        def on_pre_optimizer_step(self, args, state, control, optimizer, **options):
+            counts = {int(entries["step"]) for entries in optimizer.state.values()}
+            steps.append((counts, optimizer.param_groups[0]["lr"] / LEARNING_RATE))
+
+    member.create_trainer(
+        optim=optimizer_name, lr_scheduler_type="linear", callbacks=[StateRecorder()]
+    ).train()
+    member.assert_trained_rounds(2)
+    assert steps[-1][0] == {expected_step_count}
+    assert [factor for _, factor in steps] == pytest.approx([1 - step / 8 for step in range(8)])
 
 
 @pytest.mark.parametrize("eval_strategy", ["no", "steps", "epoch"])
@@ -309,23 +226,16 @@ def test_callback_that_restores_local_weights_is_refused(member, step, message):
     member.assert_trained_rounds(0)
 
 
-@pytest.mark.parametrize("location", ["pre_hook", "post_hook", "global_hook", "callback"])
+@pytest.mark.parametrize("location", ["backward_pass", "callback"])
 def test_gradual_restoration_of_local_weights_is_refused(member, location):
-    trainer = member.create_trainer(create_optimizer=torch.optim.Adam)
-    restore_weights = training.create_restoring_hook(trainer.model)
-
-    class RestoreCallback(TrainerCallback):
-        def on_step_end(self, *arguments, **options):
-            restore_weights()
-
-    register_hook = {
-        "pre_hook": trainer.optimizer.register_step_pre_hook,
-        "post_hook": trainer.optimizer.register_step_post_hook,
-        "global_hook": register_optimizer_step_post_hook,
-        "callback": lambda _: nullcontext(trainer.add_callback(RestoreCallback())),
-    }[location]
-    message = "changed outside the optimizer" if location == "callback" else "restore_weights changes"
-    with register_hook(restore_weights), pytest.raises(InvalidInputError, match=message):
+    trainer = member.create_trainer()
+    restore_weights, callback = training.create_restoring_hook(trainer.model), TrainerCallback()
+    if location == "callback":
+        callback.on_step_end = lambda *arguments, **options: restore_weights()
+        trainer.add_callback(callback)
+    else:
+        get_trainable_parameters(trainer.model)[0].register_post_accumulate_grad_hook(restore_weights)
+    with pytest.raises(InvalidInputError, match="changed outside the optimizer"):
         trainer.train()
     member.assert_trained_rounds(0)
 
@@ -346,18 +256,20 @@ def test_callback_that_restores_local_weights_within_a_step_is_refused(member, e
 
 
 @pytest.mark.parametrize("changes_weights", [False, True])
-def test_hook_is_accepted_if_it_only_reads_the_weights_or_is_allowed(member, changes_weights):
+def test_callback_is_accepted_if_it_only_reads_the_weights_or_is_allowed(member, changes_weights):
     trainer = member.create_trainer(
         create_optimizer=lambda items: torch.optim.Adam(items, LEARNING_RATE),
         allow_unchecked_model=changes_weights,
     )
     averages = {item: item.detach().clone() for item in get_trainable_parameters(trainer.model)}
 
-    def update_averages(*arguments):
+    def update_averages(*arguments, **options):
         for parameter, average in averages.items():
             average.lerp_(parameter.detach().mul_(1 - 1e-5 * changes_weights), 0.1)
 
-    trainer.optimizer.register_step_post_hook(update_averages)
+    callback = TrainerCallback()
+    callback.on_optimizer_step = update_averages
+    trainer.add_callback(callback)
     trainer.train()
     member.assert_trained_rounds(2)
 
@@ -449,12 +361,10 @@ def test_round_is_extended_while_warmup_has_a_zero_learning_rate(member):
     member.assert_trained_rounds(3)
 
 
-@pytest.mark.parametrize("create_optimizer", [None, LookaheadAdam])
-def test_second_call_after_loading_the_best_model_trains_from_the_parent(member, create_optimizer):
+@pytest.mark.parametrize("optimizer_class", [None, LookaheadAdam])
+def test_second_call_after_loading_the_best_model_trains_from_the_parent(member, optimizer_class):
     arguments = {"eval_strategy": "epoch", "save_strategy": "epoch", "load_best_model_at_end": True}
-    trainer = member.create_trainer(
-        create_optimizer=create_optimizer, metric_for_best_model="age", **arguments
-    )
+    trainer = member.create_trainer(optimizer_class=optimizer_class, metric_for_best_model="age", **arguments)
     trainer.compute_metrics = lambda prediction: {"age": -trainer.state.global_step}
     trainer.train()
     trainer.train()
@@ -470,10 +380,15 @@ def test_second_call_after_loading_the_best_model_trains_from_the_parent(member,
     ],
 )
 def test_resume_from_the_current_parent_submits_the_uninterrupted_update(member, crash_step, arguments):
-    uninterrupted = member.create_trainer(num_train_epochs=1)
-    uninterrupted.remove_callback(FedvaultCallback)
-    load_adapter_tensors(uninterrupted.model, member.client.get_model().tensors)
-    uninterrupted.train()
+    uninterrupted = member.create_trainer()
+    # It stops after the round's last step, and before the submission.
+    crash = TrainerCallback()
+    crash.on_optimizer_step = lambda args, state, *arguments, **options: (
+        training.raise_crash_error() if state.global_step == STEPS_PER_EPOCH - 1 else None
+    )
+    uninterrupted.add_callback(crash)
+    with pytest.raises(training.CrashError):
+        uninterrupted.train()
 
     member.train_until_crash(crash_step, **arguments)
     member.create_trainer(**arguments).train(resume_from_checkpoint=True)

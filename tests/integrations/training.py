@@ -22,6 +22,10 @@ class CrashError(Exception):
     pass
 
 
+def raise_crash_error():
+    raise CrashError
+
+
 class CrashCallback(TrainerCallback):
     def on_save(self, *arguments, **options):
         raise CrashError
@@ -127,6 +131,6 @@ def create_restoring_hook(model):
 
     def restore_weights(*arguments):
         for parameter, values in copies.items():
-            parameter.detach().lerp_(values, 0.1)
+            parameter.data.lerp_(values, 0.1)
 
     return restore_weights

@@ -15,7 +15,7 @@ MAX_DISTANCE = 20 * LEARNING_RATE
 
 
 class StandaloneOptimizer:
-    """Sign descent on its own copy of the weights, without any torch optimizer."""
+    """Sign descent, averaged with its own copy of the weights, without any torch optimizer."""
 
     def __init__(self, parameters):
         self.parameters, self.copies = parameters, {}
@@ -28,7 +28,7 @@ class StandaloneOptimizer:
     def step(self):
         for parameter in self.parameters:
             copy = self.copies.setdefault(parameter, parameter.detach().clone())
-            parameter.copy_(copy.sub_(LEARNING_RATE * parameter.grad.sign()))
+            parameter.copy_(copy.lerp_(parameter - LEARNING_RATE * parameter.grad.sign(), 0.5))
 
 
 class MaskedOptimizer(torch.optim.Optimizer):
@@ -75,8 +75,8 @@ class WrapperClient(NumPyClient):
             optimizer.step()
         return list(copy_adapter(self.model, self.task.spec).values()), 1, {}
 
-    def run_rounds(self, last_round=None):
-        options = {"task": self.task.name, "last_round": last_round, "timeout": TIMEOUT}
+    def run_rounds(self, last_round=None, **options):
+        options |= {"task": self.task.name, "last_round": last_round, "timeout": TIMEOUT}
         run_flower_client(self, self.task.home, tensor_names=self.names, **options)
 
 

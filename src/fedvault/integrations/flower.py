@@ -7,7 +7,6 @@ import time
 import tomllib
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack, closing, nullcontext, suppress
-from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Any
@@ -16,34 +15,21 @@ from fedvault.adapters.names import normalize_name, normalize_names
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
 from fedvault.client.results import Model
-from fedvault.errors import FedvaultError, InvalidInputError
+from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
-from fedvault.integrations.flower_messages import FlowerNode
+from fedvault.integrations.data_order import reseed_global_generators
+from fedvault.integrations.flower_messages import DEFAULT_ACTION, FlowerNode
 from fedvault.integrations.metrics import MetricNames, check_metric_names, select_metrics
 from fedvault.integrations.participant import Participant
-from fedvault.integrations.updates import (
-    RepeatedUpdateError,
-    Tensors,
-    UnchangedUpdateError,
-    check_dependence,
-    is_nearest_to_parent,
-)
+from fedvault.integrations.updates import RepeatedUpdateError, Tensors, check_changed
 from fedvault.runtime.arguments import check_arguments
 
 if _HAS_PEFT := find_spec("peft") is not None:
-    from fedvault.integrations.client_optimizers import StateKeys
     from fedvault.integrations.model_observer import ModelObserver
 if _HAS_TORCH := find_spec("torch") is not None:
-    from fedvault.integrations.optimizers import clear_state_at_first_step
-
-# Of the first call's max-seconds. A tenth of the deadline is reserved for the submission.
-_MIN_CHECK_TIME_FRACTION = 1 / 32
+    from fedvault.integrations.client_optimizers import observe_optimizers
 
 _logger = logging.getLogger(__name__)
-
-
-class _UnobservedModelError(InvalidInputError):
-    """A training call in which no PeftModel ran."""
 
 
 def _flatten_table(table: Mapping[str, Any], prefix: str = "") -> dict[str, Any]:
@@ -111,19 +97,15 @@ class _FlowerMember:
         self._evaluated_round: int | None = None
         self._pending_report: tuple[int, Mapping[str, float], int] | None = None
         self._step_seconds = 0.0
-        self._previous_update: Tensors | None = None
-        self._state_keys = StateKeys() if _HAS_PEFT else None
-        self._clear_once: Callable[[Any], None] | None = None
-        self._is_training_observed = self._is_dependence_checked = False
 
     def report_metrics(self, model: Model, names: Sequence[str]) -> None:
         """A report is permanent. If no PeftModel ran, it waits for a training call that passes its checks."""
         if names and self._evaluated_round != model.round_number:
             config = {**model.plan.hyperparameters, "server-round": model.round_number}
             observer = self._create_observer(model.tensors)
-            with observer.observe_models(needs_gradients=False) if observer else nullcontext():
+            with observer.observe_evaluation() if observer else nullcontext():
                 results, example_count = self._node.evaluate(self._order_tensors(model.tensors), config)
-            is_checked = bool(observer and observer.check_models())
+            is_checked = bool(observer and observer.check_evaluation())
             self._pending_report = model.round_number, select_metrics(results, names), example_count
             self._evaluated_round = model.round_number
             if is_checked or self._trained_round or self._allow_unchecked_model:
@@ -142,18 +124,20 @@ class _FlowerMember:
 
     def complete_round(self, model: Model, config: Mapping[str, Any]) -> Model:
         """Train from `model`, submit the result, and return the model to train from next."""
-        with ExitStack() as stack:
-            self._clear_once = None
-            if self._participant.needs_state_reset(self._trained_round):
-                self._node.clear_state()
-                if _HAS_TORCH:
-                    self._clear_once = stack.enter_context(clear_state_at_first_step())
-            self._trained_round, tensors = model.next_round, self._participant.start_tensors
-            while True:
-                tensors = self._train_update(model, config, tensors)
-                self._send_pending_report()
-                with suppress(RepeatedUpdateError):
-                    return self._participant.complete_round(model.next_round, tensors)
+        participant = self._participant
+        if clears_state := participant.needs_state_reset(self._trained_round):
+            self._node.clear_state()
+        self._trained_round, tensors = model.next_round, participant.start_tensors
+        reseed_global_generators(participant.task_id, model.next_round)
+        while True:
+            train_config = self._build_train_config(model, config, participant.read_training_seconds())
+            start_time = time.monotonic()
+            tensors, clears_state = self._call_train(train_config, tensors, clears_state=clears_state), False
+            steps = train_config["steps"] if model.plan.steps else 0
+            self._step_seconds = (time.monotonic() - start_time) / steps if steps else 0.0
+            self._send_pending_report()
+            with suppress(RepeatedUpdateError):
+                return participant.complete_round(model.next_round, tensors)
 
     def _build_train_config(self, model: Model, config: Mapping[str, Any], seconds: float) -> dict[str, Any]:
         """A client cannot be interrupted, so its config has the time and the steps that fit the deadline."""
@@ -165,66 +149,26 @@ class _FlowerMember:
             values["steps"] = steps
         return {"server-round": model.next_round, "max-seconds": seconds} | _override_values(config, values)
 
-    def _train_update(self, model: Model, config: Mapping[str, Any], start: Tensors) -> Tensors:
-        seconds = self._participant.read_training_seconds()
-        train_config = self._build_train_config(model, config, seconds)
-        steps = train_config["steps"] if model.plan.steps else 0
-        start_time = time.monotonic()
-        update = self._call_train(train_config, start)
-        self._step_seconds = (time.monotonic() - start_time) / steps if steps else 0.0
-        if not self._is_training_observed and self._needs_dependence_check(model, start, update):
-            _logger.info(
-                "round %d: training again to check that the client loads the model", model.next_round
-            )
-            # The second call gets only the time and the steps that remain, or else a part of the reserve.
-            remaining = self._participant.read_training_seconds()
-            check_config = self._build_train_config(
-                model, config, max(remaining, _MIN_CHECK_TIME_FRACTION * seconds)
-            )
-            try:
-                check_dependence(partial(self._call_train, check_config), start, update)
-            except (UnchangedUpdateError, _UnobservedModelError):
-                _logger.warning(
-                    "round %d: that call trained nothing, so it is repeated in full", model.next_round
-                )
-                check_dependence(partial(self._call_train, train_config), start, update)
-            self._is_dependence_checked = True
-        self._previous_update = update
-        return update
-
-    def _needs_dependence_check(self, model: Model, start: Tensors, update: Tensors) -> bool:
-        """Return whether `update` may have started from other weights than `start`."""
-        if self._is_dependence_checked:
-            return False
-        previous = self._previous_update
-        try:
-            earlier_weights = [previous] if previous else self._participant.read_earlier_weights(model)
-        except FedvaultError as error:
-            _logger.warning("cannot read the weights of earlier rounds: %s", error)
-            return True
-        return earlier_weights is None or not is_nearest_to_parent(update, start, earlier_weights)
-
     def _order_tensors(self, tensors: Tensors) -> Tensors:
         return {name: tensors[normalize_name(name)] for name in self._tensor_names}
 
-    def _call_train(self, config: Mapping[str, Any], start: Tensors) -> Tensors:
-        spec = self._participant.spec
-        observer = self._create_observer(start)
-        with (
-            observer.observe_models(state_keys=self._state_keys, clear_once=self._clear_once)
-            if observer
-            else nullcontext()
-        ):
+    def _call_train(self, config: Mapping[str, Any], start: Tensors, *, clears_state: bool) -> Tensors:
+        spec, observer = self._participant.spec, self._create_observer(start)
+        with ExitStack() as stack:
+            if _HAS_TORCH:
+                stack.enter_context(observe_optimizers(clears_state=clears_state))
+            if observer:
+                stack.enter_context(observer.observe_training())
             tensors = self._node.train(self._order_tensors(start), config)
         update = PayloadLayout(spec).get_tensors(build_payload(tensors, spec))
-        self._is_training_observed = bool(observer and observer.has_observed_training())
-        if observer and observer.check_update(update):
-            return observer.remove_load_rounding(update)
+        if observer and (checked_update := observer.check_update(update)):
+            return checked_update
         if not self._allow_unchecked_model:
-            raise _UnobservedModelError(
-                "the Flower client trained no PeftModel on the calling thread, so its model cannot be "
-                "checked. Pass allow_unchecked_model=True if it uses the task's base model and "
-                "LoraConfig, and loads and returns every array in the order of tensor_names"
+            check_changed(update, start)
+            raise InvalidInputError(
+                "the Flower client trained no PeftModel that it called as model(...) on the calling thread, "
+                "so its model cannot be checked. Pass allow_unchecked_model=True if it uses the task's base "
+                "model and LoraConfig, and loads and returns every array in the order of tensor_names"
             )
         _check_layer_order(self._tensor_names)
         return update
@@ -240,6 +184,8 @@ def run_flower_client(
     last_round: int | None = None,
     reported_metrics: MetricNames = (),
     fit_config: Callable[[int], Mapping[str, Any]] = lambda round_number: {},
+    train_action: str = DEFAULT_ACTION,
+    evaluate_action: str = DEFAULT_ACTION,
     app_directory: str | os.PathLike[str] | None = None,
     run_config: Mapping[str, Any] | None = None,
     node_config: Mapping[str, Any] | None = None,
@@ -254,12 +200,12 @@ def run_flower_client(
     It evaluates each global model, and the results `reported_metrics` are published, if any are named.
     `fit_config` is a strategy's on_fit_config_fn. `run_config` overrides that of the pyproject.toml in
     `app_directory`, and the plan overrides all three. `timeout` bounds each wait, in seconds.
+    `train_action` and `evaluate_action` are the names in `@app.train(name)` and `@app.evaluate(name)`.
     `allow_unchecked_model` accepts a client that trains no PeftModel on the calling thread, a quantization
-    that cannot be checked, optimizer hooks that change the adapter, and an optimizer's tensors outside its
-    state.
+    that cannot be checked, another base config, and changes of the adapter outside an optimizer's step.
     """
     check_metric_names(reported_metrics)
-    node = FlowerNode(flower_client, node_config or {})
+    node = FlowerNode(flower_client, node_config or {}, {"train": train_action, "evaluate": evaluate_action})
     run_config = _read_app_config(app_directory) | dict(run_config or {})
     with closing(Participant(home, task=task, timeout=timeout)) as participant:
         member = _FlowerMember(node, participant, tensor_names, base_model_directory, allow_unchecked_model)

@@ -10,6 +10,7 @@ from flwr.clientapp import ClientApp
 
 from fedvault.errors import InvalidInputError
 
+DEFAULT_ACTION = "default"
 _RUN_ID = 1
 _SERVER_NODE_ID = 1
 _CLIENT_NODE_ID = 2
@@ -28,13 +29,25 @@ def _has_client_function(app: Any) -> bool:
 
 
 class FlowerNode:
-    """A NumPyClient, Client or ClientApp with its Context. Tensors are passed in the client's order."""
+    """A NumPyClient, Client or ClientApp with its Context. Tensors are passed in the client's order.
 
-    def __init__(self, flower_client: Any, node_config: Mapping[str, Any]) -> None:
+    `actions` has the action's name for the message types `train` and `evaluate`.
+    """
+
+    def __init__(
+        self, flower_client: Any, node_config: Mapping[str, Any], actions: Mapping[str, str]
+    ) -> None:
         self._app = flower_client
         if not isinstance(flower_client, ClientApp):
             self._app = ClientApp(client_fn=lambda context: flower_client.to_client())
         self._is_legacy = _has_client_function(self._app)
+        self._actions = actions
+        for message_type, action in actions.items():
+            if not action.isidentifier() or (self._is_legacy and action != DEFAULT_ACTION):
+                raise InvalidInputError(
+                    f"{message_type}_action is {action!r}, expected the name in a ClientApp's "
+                    f"@app.{message_type}(name)"
+                )
         self._node_config, self._state = dict(node_config), RecordDict()
         self.run_config: Mapping[str, Any] = {}
 
@@ -72,6 +85,7 @@ class FlowerNode:
         keys = (f"{method}ins.parameters", f"{method}ins.config") if self._is_legacy else ("arrays", "config")
         arrays = ArrayRecord({name: Array(values) for name, values in tensors.items()})
         content = RecordDict(dict(zip(keys, (arrays, ConfigRecord(dict(config))), strict=True)))
+        action = self._actions[message_type]
         # Without explicit metadata, Message reads the identity of a running Flower task.
         metadata = Metadata(
             run_id=_RUN_ID,
@@ -82,7 +96,7 @@ class FlowerNode:
             group_id=str(config["server-round"]),
             created_at=time.time(),
             ttl=DEFAULT_TTL,
-            message_type=message_type,
+            message_type=message_type if action == DEFAULT_ACTION else f"{message_type}.{action}",
         )
         context = Context(_RUN_ID, _CLIENT_NODE_ID, self._node_config, self._state, dict(self.run_config))
         try:
@@ -91,8 +105,15 @@ class FlowerNode:
             if error.args != (_SECURE_AGGREGATION_KEY,):
                 raise
             raise InvalidInputError(
-                "the ClientApp has a secure aggregation mod, which needs a Flower server. fedvault's "
-                "aggregators and auditors read updates in plaintext; remove the mod only if you accept that"
+                "the ClientApp has a secure aggregation mod, which needs a Flower server. Remove it: a "
+                "masked task hides each update without it, whereas a plaintext task's aggregators read them"
+            ) from error
+        except ValueError as error:
+            if error.args != (f"No {message_type} function registered with name '{action}'",):
+                raise
+            raise InvalidInputError(
+                f"the ClientApp has no {message_type} function for the action {action!r}. Pass the name in "
+                f"its @app.{message_type}(name) as {message_type}_action"
             ) from error
         self._state = context.state
         if reply.has_error():

@@ -1,8 +1,6 @@
 """One process's training of a PeftModel for a round, and the checks that it yields a valid update."""
 
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
-from itertools import chain
+from collections.abc import Mapping
 from typing import Any
 
 import msgspec
@@ -18,9 +16,13 @@ from fedvault.adapters.peft_models import (
 )
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import Dtype
-from fedvault.integrations import optimizers
-from fedvault.integrations.optimizers import sample_elements
-from fedvault.integrations.step_hooks import CHANGE_ADVICE, HookMonitor
+from fedvault.integrations.optimizers import (
+    CHANGE_ADVICE,
+    are_samples_equal,
+    get_optimized_tensors,
+    sample_elements,
+)
+from fedvault.integrations.trainer_optimizer import TrainerOptimizer
 
 _CHECKPOINT_SAMPLE_LENGTH = 64
 # A resume can round the adapter to bfloat16 or float16.
@@ -37,7 +39,6 @@ class Progress(msgspec.Struct):
     zero_gradient_step_count: int = 0
     overflow_step_count: int = 0
     max_learning_rate: float = 0.0
-    weight_copy_keys: set[str] = set()
     load_dtypes: dict[str, Dtype] = {}
 
 
@@ -49,9 +50,14 @@ class LocalRound:
     """
 
     def __init__(
-        self, model: Any, optimizer: Any, progress: Progress, *, allow_unchecked_model: bool = False
+        self,
+        model: Any,
+        optimizer: TrainerOptimizer,
+        progress: Progress,
+        *,
+        allow_unchecked_model: bool = False,
     ) -> None:
-        self._allow_unchecked_model = allow_unchecked_model
+        self._are_changes_checked = not (allow_unchecked_model or optimizer.has_evaluation_weights)
         self.model, self.progress, self._optimizer = model, progress, optimizer
         self._adapter_name = model.active_adapter
         check_adapter_active(model, self._adapter_name)
@@ -61,27 +67,25 @@ class LocalRound:
                 "the adapter's parameters are sharded DTensors, expected a whole copy on each rank. Shard "
                 "only the base model, and use no modules_to_save with it"
             )
-        self._check_optimizer()
-        self._hook_monitor = HookMonitor(self._parameters)
+        if not any(parameter.requires_grad for parameter in self._parameters):
+            raise InvalidInputError(
+                "every tensor of the adapter has requires_grad=False. Load it with "
+                "PeftModel.from_pretrained(base_model, directory, is_trainable=True)"
+            )
+        if get_optimized_tensors(optimizer.wrapper).isdisjoint(self._parameters):
+            raise InvalidInputError(
+                "the optimizer updates other tensors than the adapter's parameters, such as master weights, "
+                "so training would not start from the global model. Use an optimizer of model.parameters()"
+            )
         self._statistics = {name: item.clone() for name, item in get_running_statistics(model).items()}
-        self._sample = self._parent_sample = self._replaced_sample = sample_elements(self._parameters)
+        self._sample = self._parent_sample = sample_elements(self._parameters)
 
-    def load_parent(
-        self, round_number: int, fingerprint: str, tensors: Mapping[str, Array], *, is_new_run: bool = False
-    ) -> None:
-        """Begin a round. Before a new run, the adapter may have changed without the optimizer."""
-        optimizers.restore_training_weights(self._optimizer)
-        self._find_weight_copies()
-        self._replaced_sample = sample_elements(self._parameters)
+    def load_parent(self, round_number: int, fingerprint: str, tensors: Mapping[str, Array]) -> None:
+        """Begin a round."""
         # After a resume the adapter is float32, but the next resume would round it to the script's dtypes.
         load_dtypes = self.progress.load_dtypes | get_16_bit_dtypes(self.model)
-        self.progress = Progress(
-            round_number,
-            fingerprint,
-            weight_copy_keys=self.progress.weight_copy_keys,
-            load_dtypes=load_dtypes,
-        )
-        self._load_tensors(tensors, keep_offsets=not is_new_run)
+        self.progress = Progress(round_number, fingerprint, load_dtypes=load_dtypes)
+        self._load_tensors(tensors)
 
     def restore_frozen_tensors(self, start_tensors: Mapping[str, Array]) -> None:
         """Continue a checkpoint's round. PEFT may have left the spec's frozen embeddings out of it."""
@@ -96,19 +100,12 @@ class LocalRound:
 
     def has_checkpoint_weights(self, expected: list[float]) -> bool:
         """Return False if the adapter differs from the checkpoint, whose sample was `expected`."""
-        if not (expected and self._are_changes_checked()):
+        if not (expected and self._are_changes_checked):
             return True
         actual = self.get_checkpoint_sample()
         return len(actual) == len(expected) and bool(
             torch.allclose(torch.tensor(actual), torch.tensor(expected), **_ROUNDING_TOLERANCES)
         )
-
-    @contextmanager
-    def forbid_changes(self) -> Iterator[None]:
-        """Check that the body leaves the adapter unchanged. An optimizer may run in the backward pass."""
-        sample = sample_elements(self._parameters)
-        yield
-        self._check_unchanged(sample, sample_elements(self._parameters))
 
     def holds_parent(self) -> bool:
         """Return whether the adapter still has the weights of load_parent."""
@@ -116,23 +113,18 @@ class LocalRound:
 
     def begin_step(self, start_tensors: Mapping[str, Array]) -> None:
         """`start_tensors` replace the parent only now, so evaluations and checkpoints have the parent."""
-        if not self._allow_unchecked_model:
-            self._hook_monitor.wrap_hooks(self._optimizer)
         if self.progress.step_count:
-            self.check_not_restored()
             return
-        optimizers.restore_training_weights(self._optimizer)
-        # A change to the evaluation weights and back rounds them.
-        if not (self.holds_parent() or optimizers.has_evaluation_weights(self._optimizer)):
+        if not self.holds_parent():
             raise InvalidInputError(
                 f"round {self.progress.round_number}: the adapter was overwritten before its first step, "
                 "after the global model was loaded. Check the other callbacks"
             )
-        self._load_tensors(start_tensors, keep_offsets=True)
+        self._load_tensors(start_tensors)
 
     def check_gradients(self) -> None:
         # The optimizer can gain parameters in any step.
-        other_tensors = optimizers.get_optimized_tensors(self._optimizer) - set(self._parameters)
+        other_tensors = get_optimized_tensors(self._optimizer.wrapper) - set(self._parameters)
         trained = {item for item in other_tensors if item.grad is not None}
         for name, parameter in self.model.named_parameters() if trained else ():
             if parameter in trained and parameter.grad.any():
@@ -143,10 +135,9 @@ class LocalRound:
         for name, values in self._statistics.items():
             if not torch.equal(self.model.get_buffer(name), values):
                 raise InvalidInputError(f"training changes the buffer {name}. {STATISTICS_ADVICE}")
-        learning_rates = [float(group.get("lr") or 0) for group in self._optimizer.param_groups]
+        learning_rates = [float(group.get("lr") or 0) for group in self._optimizer.wrapper.param_groups]
         self.progress.max_learning_rate = max(self.progress.max_learning_rate, *learning_rates)
         if not self.has_used_gradient():
-            # An optimizer that runs during the backward pass leaves no gradients to inspect.
             gradients = [item.grad.to_dense() for item in self._parameters if item.grad is not None]
             if not all(gradient.isfinite().all() for gradient in gradients):
                 # A fused optimizer skips such a step without setting step_was_skipped.
@@ -154,31 +145,31 @@ class LocalRound:
             elif gradients and not any(gradient.any() for gradient in gradients):
                 self.progress.zero_gradient_step_count += 1
 
+    def check_unchanged(self) -> None:
+        """Check that the adapter has the result of the last step or load."""
+        if self._are_changes_checked and not are_samples_equal(
+            self._sample, sample_elements(self._parameters)
+        ):
+            raise InvalidInputError(
+                f"round {self.progress.round_number}: after its step {self.progress.step_count}, the adapter "
+                f"was changed outside the optimizer, {CHANGE_ADVICE}"
+            )
+
     def end_step(self) -> None:
         """Call this directly after the optimizer's step."""
-        self._hook_monitor.restore_hooks()
-        self._hook_monitor.check_hooks()
         self.progress.step_count += 1
-        if self.progress.step_count <= optimizers.COPY_SEARCH_STEP_COUNT:
-            self._find_weight_copies()
-        self.record_sample()
-
-    def record_sample(self) -> None:
-        """Take the adapter's current values as the optimizer's result."""
         self._sample = sample_elements(self._parameters)
 
     def prepare_update(self) -> None:
         """Leave the result of the steps in the adapter, and check that it derives from the parent."""
         check_adapter_active(self.model, self._adapter_name)
-        # An optimizer may create its tensors in any step.
-        self._check_optimizer()
         progress = self.progress
         if not self._sample.isfinite().all():
             raise InvalidInputError(
                 f"round {progress.round_number}: the adapter has non-finite values. The training diverged"
             )
-        self.check_not_restored()
-        optimizers.restore_training_weights(self._optimizer)
+        self.check_unchanged()
+        self._optimizer.restore_training_weights()
 
     def has_used_gradient(self) -> bool:
         """Without a gradient, weight decay and momentum still change the adapter."""
@@ -195,42 +186,12 @@ class LocalRound:
             cause = "all gradients were zero; check the labels and the loss"
         return f"the {progress.step_count} steps of round {progress.round_number} trained nothing: {cause}"
 
-    def _load_tensors(self, tensors: Mapping[str, Array], *, keep_offsets: bool) -> None:
-        keys, dtypes = self.progress.weight_copy_keys, self.progress.load_dtypes
+    def _load_tensors(self, tensors: Mapping[str, Array]) -> None:
+        dtypes = self.progress.load_dtypes
         tensors = {
             name: values.astype(get_dtype(dtypes[name])).astype(values.dtype) if name in dtypes else values
             for name, values in tensors.items()
         }
-        with optimizers.move_weight_copies(
-            self._optimizer, self._parameters, keys, keep_offsets=keep_offsets
-        ):
-            load_adapter_tensors(self.model, tensors)
+        load_adapter_tensors(self.model, tensors)
+        self._optimizer.rebuild()
         self._sample = self._parent_sample = sample_elements(self._parameters)
-
-    def _check_optimizer(self) -> None:
-        model_tensors = chain(self.model.parameters(), self.model.buffers())
-        optimizers.check_optimizer(self._optimizer, self._parameters, model_tensors)
-
-    def _find_weight_copies(self) -> None:
-        self.progress.weight_copy_keys |= optimizers.find_weight_copy_keys(self._optimizer, self._parameters)
-
-    def check_not_restored(self) -> None:
-        """The optimizer itself may return to the replaced weights, by repeating a round without a model."""
-        sample = sample_elements(self._parameters)
-        if torch.equal(sample, self._replaced_sample) and not torch.equal(sample, self._sample):
-            raise InvalidInputError(
-                f"round {self.progress.round_number}: after its step {self.progress.step_count}, the adapter "
-                "was overwritten with the weights that the global model replaced. Check the other callbacks"
-            )
-        self._check_unchanged(self._sample, sample)
-
-    def _are_changes_checked(self) -> bool:
-        """A schedule-free optimizer replaces the weights for an evaluation."""
-        return not (self._allow_unchecked_model or optimizers.has_evaluation_weights(self._optimizer))
-
-    def _check_unchanged(self, expected: Any, sample: Any) -> None:
-        if self._are_changes_checked() and expected.isfinite().all() and not torch.equal(sample, expected):
-            raise InvalidInputError(
-                f"round {self.progress.round_number}: after its step {self.progress.step_count}, the adapter "
-                f"was changed outside the optimizer, {CHANGE_ADVICE}"
-            )

@@ -2,8 +2,8 @@
 
 import os
 import threading
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 from weakref import WeakSet
 
@@ -23,11 +23,9 @@ from fedvault.adapters.peft_models import (
 )
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
-from fedvault.integrations.client_optimizers import ClientOptimizers, StateKeys
-from fedvault.integrations.step_hooks import HookMonitor
-from fedvault.integrations.thread_hooks import register_thread_hook
+from fedvault.integrations.client_optimizers import observe_steps
+from fedvault.integrations.optimizers import CHANGE_ADVICE, are_samples_equal, sample_elements
 from fedvault.integrations.updates import Tensors
-from fedvault.runtime.instances import find_instances
 
 
 def _check_loaded_tensors(tensors: dict[str, Any], start: Tensors) -> None:
@@ -44,16 +42,6 @@ def _check_loaded_tensors(tensors: dict[str, Any], start: Tensors) -> None:
                 f"tensor {name} differs from the received one when the model first runs. Load every array, "
                 "in the order of tensor_names"
             )
-
-
-def _find_peft_models(module: Any) -> list[Any]:
-    """Return the PeftModels inside `module`, or else those that own its adapter layers."""
-    if models := [item for item in module.modules() if isinstance(item, PeftModel)]:
-        return models
-    if not (layers := {item for item in module.modules() if isinstance(item, BaseTunerLayer)}):
-        return []
-    # A module has no reference to its parent.
-    return [model for model in find_instances(PeftModel) if not layers.isdisjoint(model.modules())]
 
 
 def _get_trainable_base_tensors(model: Any) -> dict[str, Any]:
@@ -77,10 +65,49 @@ def _has_disabled_adapter(module: Any) -> bool:
     return any(isinstance(item, BaseTunerLayer) and item.disable_adapters for item in module.modules())
 
 
-class ModelObserver:
-    """The checks of one training call, which received `start`.
+class _ObservedModel:
+    """A PeftModel that had the spec's config and base model, and the received tensors, when it first ran."""
 
-    One model must pass them. Others may fail, because a client may also run a teacher or a personal model.
+    def __init__(self, model: Any) -> None:
+        self.model, self._parameters = model, get_adapter_parameters(model)
+        self._first_sample = self._last_sample = sample_elements(self._parameters)
+        self._base_checksums = {
+            name: (item, _compute_checksum(item)) for name, item in _get_trainable_base_tensors(model).items()
+        }
+        self.is_changed_outside_step = False
+
+    def record_sample(self, *, is_step_result: bool) -> None:
+        previous, self._last_sample = self._last_sample, sample_elements(self._parameters)
+        self.is_changed_outside_step |= not (is_step_result or are_samples_equal(previous, self._last_sample))
+
+    def is_trained(self) -> bool:
+        return not are_samples_equal(self._first_sample, self._last_sample)
+
+    def check_base_tensors(self) -> None:
+        for name, (tensor, checksum) in self._base_checksums.items():
+            if _compute_checksum(tensor) != checksum:
+                advice = STATISTICS_ADVICE if ".running_" in name else "Set its requires_grad to False"
+                raise InvalidInputError(f"training has changed {name}, which is not in the adapter. {advice}")
+
+
+def _check_tensor_order(update: Tensors, tensors: dict[str, Any]) -> None:
+    """`update` need not equal the model's `tensors`, because a mod may clip it or add noise."""
+    trained = {name: tensor.float().cpu().numpy().tobytes() for name, tensor in tensors.items()}
+    names_by_content = {content: name for name, content in trained.items()}
+    for name, values in update.items():
+        content = values.astype(np.float32).tobytes()
+        if content != trained[name] and content in names_by_content:
+            raise InvalidInputError(
+                f"the result has the values of tensor {names_by_content[content]} as {name}, expected "
+                "the arrays in the order of tensor_names"
+            )
+
+
+class ModelObserver:
+    """The checks of one training or evaluation call, which received `start`.
+
+    One model must pass them, and a training call must change that one. Others may fail, because a client
+    may also run a teacher or a personal model.
     """
 
     def __init__(
@@ -93,146 +120,105 @@ class ModelObserver:
     ) -> None:
         self._spec, self._start, self._base_model_directory = spec, start, base_model_directory
         self._allow_unchecked_model = allow_unchecked_model
-        self._hook_monitor: HookMonitor | None = None
-        self._optimizers: ClientOptimizers | None = None
+        self._models: list[_ObservedModel] = []
         self._errors: list[str] = []
         self._has_reference_pass = False
-        self._model: Any = None
-        self._base_checksums: dict[str, tuple[Any, int]] = {}
+
+    def observe_evaluation(self) -> AbstractContextManager[Any]:
+        handle: AbstractContextManager[Any] = self._register_forward_hook(is_training=False)
+        return handle
 
     @contextmanager
-    def observe_models(
-        self,
-        *,
-        needs_gradients: bool = True,
-        state_keys: StateKeys | None = None,
-        clear_once: Callable[[Any], None] | None = None,
-    ) -> Iterator[None]:
-        """Check each PeftModel when any part of its adapter first runs on this thread.
+    def observe_training(self) -> Iterator[None]:
+        # The step of a subclass or a wrapper can call another step.
+        depth = 0
 
-        `state_keys` and `clear_once` are the arguments of ClientOptimizers.
+        def begin_step(optimizer: Any) -> None:
+            nonlocal depth
+            if (depth := depth + 1) == 1:
+                self._record_samples(is_step_result=False)
+
+        def end_step(optimizer: Any) -> None:
+            nonlocal depth
+            if (depth := depth - 1) == 0:
+                self._record_samples(is_step_result=True)
+                if any(item.is_trained() for item in self._models):
+                    # A global hook slows the call of every module.
+                    handle.remove()
+
+        with self._register_forward_hook(is_training=True) as handle, observe_steps(begin_step, end_step):
+            yield
+        self._record_samples(is_step_result=False)
+
+    def check_evaluation(self) -> bool:
+        """Return whether a PeftModel ran; raise InvalidInputError if each one that ran is wrong."""
+        if not self._models and (self._errors or self._has_reference_pass):
+            cause = self._errors[0] if self._errors else "its adapter is disabled in every forward pass"
+            raise InvalidInputError(f"the Flower client's PeftModel: {cause}")
+        return bool(self._models)
+
+    def check_update(self, update: Tensors) -> Tensors | None:
+        """Return `update` without the rounding of a 16-bit load, or None if no PeftModel was trained.
+
+        Raises InvalidInputError if the model or the order of `update` is wrong.
         """
+        trained = next((item for item in self._models if item.is_trained()), None)
+        if trained is None:
+            if self._errors:
+                raise InvalidInputError(f"the Flower client's PeftModel: {self._errors[0]}")
+            return None
+        if trained.is_changed_outside_step and not self._allow_unchecked_model:
+            raise InvalidInputError(
+                f"the Flower client changed the adapter outside a torch optimizer's step, {CHANGE_ADVICE}"
+            )
+        trained.check_base_tensors()
+        exported = get_adapter_tensors(trained.model, self._spec)
+        tensors, result = (
+            {name: exported[key] for name, key in normalize_names(exported).items()},
+            dict(update),
+        )
+        _check_tensor_order(update, tensors)
+        for name, tensor in tensors.items():
+            # A tensor that the client or a mod has changed after the training stays as it is.
+            is_rounded = self._spec.dtype == "float32" and tensor.element_size() == 2
+            if is_rounded and np.array_equal(update[name], tensor.float().cpu().numpy()):
+                result[name] = remove_load_rounding(tensor, self._start[name], tensor.dtype).numpy()
+        return result
+
+    def _record_samples(self, *, is_step_result: bool) -> None:
+        for item in self._models:
+            item.record_sample(is_step_result=is_step_result)
+
+    def _register_forward_hook(self, *, is_training: bool) -> Any:
+        """Check each PeftModel when it, or a module that contains it, first runs on this thread."""
         seen_modules, thread_id = WeakSet[Any](), threading.get_ident()
 
         def check_module(module: Any, inputs: Any) -> None:
             if torch.compiler.is_compiling() or threading.get_ident() != thread_id:
                 return
-            if (needs_gradients and not torch.is_grad_enabled()) or module in seen_modules:
+            if (is_training and not torch.is_grad_enabled()) or module in seen_modules:
                 return
-            if not needs_gradients and _has_disabled_adapter(module):
+            if not is_training and _has_disabled_adapter(module):
                 # A reference pass, as in DPO, can precede the adapter's own.
                 self._has_reference_pass = True
                 return
-            seen_modules.update(module.modules())
-            for model in _find_peft_models(module):
-                seen_modules.update(model.modules())
-                try:
-                    tensors = export_checked_tensors(
-                        model,
-                        self._spec,
-                        self._base_model_directory,
-                        allow_unchecked_model=self._allow_unchecked_model,
-                    )
-                    _check_loaded_tensors(tensors, self._start)
-                except InvalidInputError as error:
-                    self._errors.append(str(error))
-                else:
-                    is_trainable = any(item.requires_grad for item in get_adapter_parameters(model))
-                    if self._model is not None and not is_trainable:
-                        continue
-                    self._model = model
-                    self._base_checksums = {
-                        name: (item, _compute_checksum(item))
-                        for name, item in _get_trainable_base_tensors(model).items()
-                    }
-                    # A frozen model can be a teacher, which the trained model follows.
-                    if is_trainable or not needs_gradients:
-                        handle.remove()
-                    if needs_gradients:
-                        self._optimizers = ClientOptimizers(model, state_keys or StateKeys(), clear_once)
+            for item in module.modules():
+                if isinstance(item, PeftModel) and item not in seen_modules:
+                    self._check_model(item)
+                seen_modules.add(item)
 
-        def prepare_step(optimizer: Any) -> None:
-            if self._model is None:
-                return
-            if self._optimizers:
-                self._optimizers.prepare_step(optimizer)
-            if not self._allow_unchecked_model:
-                self._hook_monitor = self._hook_monitor or HookMonitor(get_adapter_parameters(self._model))
-                self._hook_monitor.wrap_hooks(optimizer)
+        return register_module_forward_pre_hook(check_module)
 
+    def _check_model(self, model: Any) -> None:
         try:
-            with (
-                register_module_forward_pre_hook(check_module) as handle,
-                register_thread_hook(prepare_step),
-            ):
-                yield
-            if self._optimizers:
-                self._optimizers.finish_call()
-        finally:
-            if self._hook_monitor:
-                self._hook_monitor.restore_hooks()
-
-    def check_models(self) -> bool:
-        """Return whether a PeftModel ran; raise InvalidInputError if each one that ran is wrong."""
-        if self._model is None and (self._errors or self._has_reference_pass):
-            cause = self._errors[0] if self._errors else "its adapter is disabled in every forward pass"
-            raise InvalidInputError(f"the Flower client's PeftModel: {cause}")
-        return self._model is not None
-
-    def check_update(self, update: Tensors) -> bool:
-        """Return whether a PeftModel ran; raise InvalidInputError if it or the order of `update` is wrong.
-
-        `update` need not equal the model's tensors, because a mod may clip it or add noise.
-        """
-        if not self.check_models():
-            return False
-        if self._errors and not self.has_observed_training() and self._has_received_tensors():
-            raise InvalidInputError(
-                f"the Flower client's only correct PeftModel was not trained, and another: {self._errors[0]}"
+            tensors = export_checked_tensors(
+                model,
+                self._spec,
+                self._base_model_directory,
+                allow_unchecked_model=self._allow_unchecked_model,
             )
-        if self._hook_monitor:
-            self._hook_monitor.check_hooks()
-        if self._optimizers and not self._allow_unchecked_model:
-            self._optimizers.check_tensors()
-        for name, (tensor, checksum) in self._base_checksums.items():
-            if _compute_checksum(tensor) != checksum:
-                advice = STATISTICS_ADVICE if ".running_" in name else "Set its requires_grad to False"
-                raise InvalidInputError(f"training has changed {name}, which is not in the adapter. {advice}")
-        tensors = get_adapter_tensors(self._model, self._spec)
-        trained = {
-            name: tensors[key].float().cpu().numpy().tobytes()
-            for name, key in normalize_names(tensors).items()
-        }
-        names_by_content = {content: name for name, content in trained.items()}
-        for name, values in update.items():
-            content = values.astype(np.float32).tobytes()
-            if content != trained[name] and content in names_by_content:
-                raise InvalidInputError(
-                    f"the result has the values of tensor {names_by_content[content]} as {name}, expected "
-                    "the arrays in the order of tensor_names"
-                )
-        return True
-
-    def _has_received_tensors(self) -> bool:
-        try:
-            _check_loaded_tensors(get_adapter_tensors(self._model, self._spec), self._start)
-        except InvalidInputError:
-            return False
-        return True
-
-    def has_observed_training(self) -> bool:
-        """Return whether a torch optimizer trained the model. Other code can hide earlier weights."""
-        return self._optimizers is not None and self._optimizers.has_trained_adapter()
-
-    def remove_load_rounding(self, update: Tensors) -> Tensors:
-        """Return `update` without the rounding that loading `start` into a 16-bit adapter has added.
-
-        A tensor that the client or a mod has changed after the training stays as it is.
-        """
-        tensors, result = get_adapter_tensors(self._model, self._spec), dict(update)
-        for name, key in normalize_names(tensors).items():
-            trained = tensors[key]
-            is_rounded = self._spec.dtype == "float32" and trained.element_size() == 2
-            if is_rounded and np.array_equal(update[name], trained.float().cpu().numpy()):
-                result[name] = remove_load_rounding(trained, self._start[name], trained.dtype).numpy()
-        return result
+            _check_loaded_tensors(tensors, self._start)
+        except InvalidInputError as error:
+            self._errors.append(str(error))
+        else:
+            self._models.append(_ObservedModel(model))

@@ -20,9 +20,7 @@ from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import CARD_FILE, has_saved_config, save_adapter
 from fedvault.client.api import Client
-from fedvault.client.disclosure import ComparisonError
 from fedvault.client.results import Model
-from fedvault.client.sketches import compute_sketch
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.plans import Plan, parse_plan
@@ -46,9 +44,6 @@ from fedvault.runtime.files import create_directory
 T = TypeVar("T")
 
 PENDING_DIRECTORY_NAME = "pending-updates"
-# One attempt ends before the timeouts of torch.distributed, so that `before_attempt` can keep the other ranks
-# from timing out.
-_ATTEMPT_TIMEOUT_SECONDS = 300.0
 _RETRY_DELAY_SECONDS = 1.0
 # Training continues without the results of these requests.
 _POLL_TIMEOUT_SECONDS = 10.0
@@ -92,15 +87,9 @@ class Participant:
 
     @check_arguments
     def __init__(
-        self,
-        home: str | os.PathLike[str],
-        *,
-        task: str | None = None,
-        timeout: float | None = None,
-        before_attempt: Callable[[], object] = lambda: None,
+        self, home: str | os.PathLike[str], *, task: str | None = None, timeout: float | None = None
     ) -> None:
         self._timeout = timeout
-        self._before_attempt = before_attempt
         self._client = Client(home, task=task)
         suffix = "" if self._client.task == DEFAULT_TASK else f"-{self._client.task}"
         self._pending_directory = self._client.home.directory / f"{PENDING_DIRECTORY_NAME}{suffix}"
@@ -108,12 +97,16 @@ class Participant:
         self._replay_counts = Counter[int]()
         self._earlier_round = 0
         self.start_tensors: Tensors = {}
-        # The fingerprint and the sketch of the model that gave the latest momentum term.
-        self._momentum_sketch: tuple[bytes, bytes] | None = None
         self.deadline = Deadline(self._read_round_time)
 
     def close(self) -> None:
         self._client.close()
+
+    @property
+    def task_id(self) -> str:
+        """The consortium and the task."""
+        assert self._parent is not None
+        return f"{self._parent.consortium_id}/{self._parent.task}"
 
     @cached_property
     def spec(self) -> AdapterSpec:
@@ -172,21 +165,6 @@ class Participant:
             _logger.log(level, "%s, so the optimizer's state is cleared", cause)
         return cause is not None
 
-    def read_earlier_weights(self, parent: Model) -> list[Tensors] | None:
-        """Return what a new process may have loaded instead of `parent`: model 0 and the member's input.
-
-        Return None if `parent` has no input of the member, whose latest weights are then unknown.
-        """
-        if parent.round_number == 0:
-            return []
-        member, timeout = self._client.home.name, self._limit_timeout(MOMENTUM_TIMEOUT_SECONDS)
-        if all(item.member != member for item in parent.manifest.inputs):
-            return None
-        return [
-            self._client.get_model(0, timeout=timeout).tensors,
-            self._client.get_update(parent.round_number, member, timeout=timeout).tensors,
-        ]
-
     def read_training_seconds(self) -> float:
         """Return how long the member can train for the current round without interruption."""
         return self._retry(lambda timeout: self.deadline.read_training_seconds())
@@ -228,9 +206,6 @@ class Participant:
         check_range(update, self._parent.tensors)
         for untrained in (self._parent.tensors, self.start_tensors):
             check_changed(update, untrained)
-        if self._momentum_sketch:
-            # The check for near copies needs that term's direction, also if the model is then unreadable.
-            TrainingLog(self._client.home).record_sketch(*self._momentum_sketch)
         pending_path = self._get_pending_path(round_number)
         if not pending_path.is_dir():
             create_directory(self._pending_directory, 0o700)
@@ -265,7 +240,7 @@ class Participant:
     def _limit_timeout(self, seconds: float) -> float:
         return seconds if self._timeout is None else min(seconds, self._timeout)
 
-    def _read_head(self, timeout: float) -> Head:
+    def _read_head(self, timeout: float | None) -> Head:
         return self._client.run(self._client.session.ledger.read_barrier(), timeout)
 
     def _read_round_time(self, round_number: int) -> RoundTime:
@@ -283,15 +258,12 @@ class Participant:
             return model.tensors
         previous = self._parent
         if previous is None or previous.fingerprint != model.manifest.parent:
-            self._before_attempt()
             try:
                 previous = self._read_parent_of_model(model)
             except FedvaultError as error:
                 # That model may be lost, or date from before the member joined.
                 _logger.warning("round %d starts without momentum: %s", model.next_round, error)
                 return model.tensors
-        elements = PayloadLayout(previous.spec, "float32").get_elements(previous.payload)
-        self._momentum_sketch = bytes.fromhex(previous.fingerprint), compute_sketch(elements)
         return add_momentum(model.tensors, previous.tensors, model.plan.momentum)
 
     def _read_parent_of_model(self, model: Model) -> Model:
@@ -337,7 +309,7 @@ class Participant:
     def _submit_pending_update(self, parent: Model, *, is_early: bool = False) -> None:
         round_number, path = parent.next_round, self._get_pending_path(parent.next_round)
 
-        def submit(timeout: float) -> None:
+        def submit(timeout: float | None) -> None:
             if _is_damaged(path, parent.spec):
                 raise IntegrityError(f"the update in {path} differs from its checksum; restart the script")
             self._client.submit_update(path, parent=parent, max_round=round_number, timeout=timeout)
@@ -353,17 +325,16 @@ class Participant:
                 if self._replay_counts[round_number] <= _MAX_REPLAY_COUNT:
                     _logger.warning("round %d needs further training: %s", round_number, error)
                     raise RepeatedUpdateError(str(error), error.code) from error
-            is_round_missed = error.code in ("round_closed", "conflict", "task_finished", "erased")
-            if not (is_round_missed or isinstance(error, ComparisonError)):
+            if error.code not in ("round_closed", "conflict", "task_finished", "erased"):
                 raise
             _logger.warning("round %d continues without this update: %s", round_number, error)
 
-    def _retry(self, request: Callable[[float], T]) -> T:
-        deadline = time.monotonic() + (float("inf") if self._timeout is None else self._timeout)
+    def _retry(self, request: Callable[[float | None], T]) -> T:
+        """An attempt gets all of the remaining time, because a cancelled transfer would start again."""
+        deadline = time.monotonic() + (math.inf if self._timeout is None else self._timeout)
         while True:
-            self._before_attempt()
             try:
-                return request(min(_ATTEMPT_TIMEOUT_SECONDS, deadline - time.monotonic()))
+                return request(None if self._timeout is None else max(0.0, deadline - time.monotonic()))
             except UnavailableError as error:
                 if deadline - time.monotonic() < 2 * _RETRY_DELAY_SECONDS:
                     raise

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from typing import Any, TypeVar, cast
 
@@ -11,6 +12,9 @@ from fedvault.errors import FedvaultError, create_error
 from fedvault.integrations.participant import Participant
 
 T = TypeVar("T")
+
+# A collective operation of torch.distributed times out after 600 s or more by default.
+HEARTBEAT_SECONDS = 60.0
 
 
 @dataclass(frozen=True)
@@ -37,6 +41,7 @@ class SharedParticipant:
     def __init__(self, home: str | os.PathLike[str], task: str | None, timeout: float | None) -> None:
         self._home, self._task, self._timeout = home, task, timeout
         self._participant: Participant | None = None
+        self._executor = ThreadPoolExecutor(1, "fedvault-request")
 
     def close(self) -> None:
         if self._participant is not None:
@@ -53,15 +58,19 @@ class SharedParticipant:
             return cast(T, reply.result)
         try:
             if self._participant is None:
-                self._participant = Participant(
-                    self._home,
-                    task=self._task,
-                    timeout=self._timeout,
-                    before_attempt=lambda: _broadcast(None),
-                )
-            result = request(self._participant)
+                self._participant = Participant(self._home, task=self._task, timeout=self._timeout)
+            result = self._run_with_heartbeats(request, self._participant)
         except FedvaultError as error:
             _broadcast(_Reply(error=(error.code, str(error))))
             raise
         _broadcast(_Reply(result))
         return result
+
+    def _run_with_heartbeats(self, request: Callable[[Participant], T], participant: Participant) -> T:
+        """The broadcasts stay on the calling thread, which has selected this rank's device."""
+        if not _is_distributed():
+            return request(participant)
+        future = self._executor.submit(request, participant)
+        while not wait([future], HEARTBEAT_SECONDS).done:
+            _broadcast(None)
+        return future.result()

@@ -1,6 +1,7 @@
 """Application of a task's plan to the arguments and the optimizer of a Trainer."""
 
 import copy
+import inspect
 import logging
 import math
 from functools import wraps
@@ -13,7 +14,6 @@ from transformers.trainer_utils import has_length
 from fedvault.errors import InvalidInputError
 from fedvault.formats.plans import NUMERIC_TYPES, OPTIMIZER_TYPES, Plan
 from fedvault.integrations.trainer_schedule import Schedule
-from fedvault.runtime.instances import find_instances
 
 # Other members decide the plan, so it sets no other argument: some name paths, or upload the model.
 _SCHEDULE_TYPES = {"lr_scheduler_type": SchedulerType, "warmup_steps": NUMERIC_TYPES["warmup_steps"]}
@@ -77,13 +77,18 @@ def select_values(plan: Plan, current: dict[str, Any], script_values: dict[str, 
     return script_values | values
 
 
-def find_trainer(state: Any) -> Any:
-    """Return the Trainer of `state`, or None. No event names the Trainer."""
-    return next((item for item in find_instances(Trainer) if getattr(item, "state", None) is state), None)
+def find_trainer() -> Any:
+    """Return the Trainer that is calling a callback. No event names it, but it is a caller of each."""
+    frame = inspect.currentframe()
+    while frame and not isinstance(frame.f_locals.get("self"), Trainer):
+        frame = frame.f_back
+    if frame is None:
+        raise InvalidInputError("FedvaultCallback was called by no transformers.Trainer")
+    return frame.f_locals["self"]
 
 
-def copy_arguments(args: Any, state: Any) -> Any:
-    """Give the Trainer of `state` a copy of `args` for the plan's values, and return it.
+def copy_arguments(trainer: Any, args: Any) -> Any:
+    """Give `trainer` a copy of `args` for the plan's values, and return it.
 
     The script may pass `args` to other Trainers. Its later changes of `args` apply at the next call of a
     method in _ENTRY_METHOD_NAMES.
@@ -94,8 +99,6 @@ def copy_arguments(args: Any, state: Any) -> Any:
                 f"the TrainingArguments are those of an earlier Trainer, and their {name} may be from its "
                 f"plan: it is {getattr(args, name)!r}, and was {value!r}. Pass the script's own object"
             )
-    if (trainer := find_trainer(state)) is None:
-        return args
     copied, values = copy.copy(args), dict(vars(args))
     setattr(copied, _SCRIPT_VALUES_ATTRIBUTE, {name: getattr(args, name) for name in _REPLACED_NAMES})
 
@@ -130,17 +133,46 @@ def _stop_epoch_at_end_of_stream(trainer: Any) -> None:
     trainer.get_batch_samples = get_samples_or_stop
 
 
-def configure_length(args: Any, state: Any, last_round: int | None, steps_per_round: int | None) -> bool:
+def _remove_length_limit(trainer: Any, steps_per_round: int | None) -> None:
+    """Give the Trainer's loop an unbounded length, but not its arguments, which its reports show."""
+    compute_values, log = trainer.set_initial_training_values, trainer.log
+    loop_step_count = 1
+
+    def compute_unbounded_values(args: Any, *arguments: Any) -> Any:
+        nonlocal loop_step_count
+        args = copy.copy(args)
+        args.num_train_epochs = _UNBOUNDED_ROUND_COUNT
+        args.max_steps = _UNBOUNDED_ROUND_COUNT * steps_per_round if steps_per_round else -1
+        values = compute_values(args, *arguments)
+        loop_step_count = values[-1]
+        return values
+
+    def log_actual_throughput(logs: dict[str, Any], *arguments: Any, **options: Any) -> Any:
+        """The Trainer divides the loop's example count by state.max_steps, which follows the plan."""
+        if rate := logs.get("train_samples_per_second"):
+            logs["train_samples_per_second"] = round(
+                rate * max(trainer.state.max_steps, 1) / loop_step_count, 3
+            )
+        return log(logs, *arguments, **options)
+
+    trainer.set_initial_training_values, trainer.log = compute_unbounded_values, log_actual_throughput
+
+
+def set_reported_length(args: Any, round_count: int, steps_per_round: int | None) -> None:
+    args.num_train_epochs = round_count
+    args.max_steps = round_count * steps_per_round if steps_per_round else -1
+
+
+def configure_length(trainer: Any, last_round: int | None, steps_per_round: int | None) -> bool:
     """Return whether `last_round` replaces the script's length. A stream's epoch has no known length."""
     if last_round is None:
         return False
-    trainer = find_trainer(state)
-    if trainer and trainer.train_dataset is not None and not has_length(trainer.train_dataset):
+    if trainer.train_dataset is not None and not has_length(trainer.train_dataset):
         if steps_per_round is None:
             return False
         _stop_epoch_at_end_of_stream(trainer)
-    args.num_train_epochs = _UNBOUNDED_ROUND_COUNT
-    args.max_steps = args.num_train_epochs * steps_per_round if steps_per_round else -1
+    _remove_length_limit(trainer, steps_per_round)
+    set_reported_length(trainer.args, last_round, steps_per_round)
     return True
 
 
@@ -172,6 +204,14 @@ def warn_of_unused_names(args: Any, plan: Plan) -> None:
         )
 
 
+def list_schedulers(scheduler: Any) -> list[Any]:
+    """Return `scheduler` and its parts. SequentialLR and ChainedScheduler have no public access to them."""
+    schedulers = [scheduler]
+    for item in schedulers:
+        schedulers += getattr(item, "_schedulers", [])
+    return schedulers
+
+
 def _scale_learning_rates(optimizer: Any, scheduler: Any, learning_rate: float) -> None:
     """Keep the schedule, and the ratios between parameter groups."""
     for group in optimizer.param_groups:
@@ -183,10 +223,7 @@ def _scale_learning_rates(optimizer: Any, scheduler: Any, learning_rate: float) 
     for group in optimizer.param_groups:
         for key in group.keys() & {"lr", "initial_lr", "max_lr", "min_lr"}:
             group[key] = group[key] / reference * learning_rate
-    schedulers = [scheduler]
-    for item in schedulers:
-        # SequentialLR and ChainedScheduler have no public access to their parts.
-        schedulers += getattr(item, "_schedulers", [])
+    for item in list_schedulers(scheduler):
         for name in ("base_lrs", "max_lrs"):
             if hasattr(item, name):
                 setattr(item, name, [rate / reference * learning_rate for rate in getattr(item, name)])

@@ -1,9 +1,10 @@
 """A Trainer callback that makes a PEFT training script a member of a consortium."""
 
 import logging
+import math
 import os
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, nullcontext, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, Literal
@@ -22,11 +23,13 @@ from fedvault.client.results import Model
 from fedvault.errors import InvalidInputError
 from fedvault.formats.plans import Plan
 from fedvault.formats.spec import AdapterSpec
-from fedvault.integrations import optimizers, trainer_plan
+from fedvault.integrations import trainer_plan
+from fedvault.integrations.data_order import derive_seed, seed_sampler
 from fedvault.integrations.local_round import LocalRound, Progress
 from fedvault.integrations.metrics import MetricNames, check_metric_names, select_metrics
 from fedvault.integrations.participant import Participant
 from fedvault.integrations.ranks import SharedParticipant
+from fedvault.integrations.trainer_optimizer import TrainerOptimizer
 from fedvault.integrations.trainer_schedule import Schedule
 from fedvault.integrations.updates import RepeatedUpdateError, Tensors, UnchangedUpdateError
 from fedvault.runtime.arguments import check_arguments
@@ -36,8 +39,6 @@ from fedvault.runtime.arguments import check_arguments
 _STATE_KEY = "FedvaultProgress"
 # This step count is far more than a warmup or a gradient scaler needs for its first effective step.
 _MAX_UNTRAINED_STEP_COUNT = 100
-# The events after on_step_begin whose changes of the adapter would count as the optimizer's.
-_INNER_STEP_EVENTS = ("on_substep_end", "on_pre_optimizer_step", "on_optimizer_step")
 
 # Whether the round has no step of the current interval yet, has all of them, or lacks its first ones.
 _IntervalState = Literal["empty", "whole", "partial"]
@@ -70,7 +71,7 @@ class _Parent:
             model.plan,
             model.is_final,
             participant.count_abandoned_rounds(),
-            f"{model.consortium_id}/{model.task}",
+            participant.task_id,
         )
 
 
@@ -81,12 +82,14 @@ class _SavedState(msgspec.Struct):
     interval_state: _IntervalState = "empty"
     # The step at which this process last completed a round. Intervals of steps count from it.
     origin_step: int = 0
-    # The consortium and the task, or empty in a checkpoint of release 0.2.
+    # The consortium and the task, or empty if unknown.
     task_id: str = ""
     # The script's own value of each hyperparameter that a plan has replaced.
     script_values: dict[str, Any] = {}
-    # The result of LocalRound.get_checkpoint_sample, or empty in a checkpoint of release 0.2.
+    # The result of LocalRound.get_checkpoint_sample, or empty if unknown.
     adapter_sample: list[float] = []
+    # The seed of the current pass through the training data.
+    data_seed: int | None = None
 
 
 class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
@@ -97,7 +100,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
     update, or that a resume entered midway. Training stops with the task, or after `last_round`. Each global
     model is evaluated, and the results `reported_metrics` are published, if any are named. `timeout` bounds
     each wait for the consortium, in seconds. Only rank 0 reads `home`. `allow_unchecked_model` accepts a
-    quantization that cannot be checked, and hooks or callbacks that change the adapter.
+    quantization that cannot be checked, another base config, and callbacks that change the adapter.
     """
 
     @check_arguments
@@ -128,6 +131,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         self._parent: _Parent
         self._round: LocalRound
         self._schedule: Schedule
+        self._optimizer: TrainerOptimizer
         # The plan's latest last_round, if that replaces the script's own length.
         self._planned_last_round: int | None = None
         # None if the callback was added after the Trainer's construction.
@@ -137,10 +141,10 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         self._args: Any = None
         # The arguments whose eval_on_start the callback has set, until that evaluation.
         self._evaluating_args: Any = None
-        self._optimizer: Any = None
         self._scheduler: Any = None
         self._interval_state: _IntervalState = "empty"
         self._origin_step = 0
+        self._data_seed: int | None = None
         # The steps of a round in the schedule. A stream keeps them after a proposal deletes plan.steps.
         self._scheduled_steps: int | None = None
         # A second call of Trainer.train has a new TrainerState and the same optimizer.
@@ -158,13 +162,14 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         """The Trainer sends this event only to the callbacks that its constructor receives."""
         with closing(self._consortium):
             self.plan = self._consortium.run_request(Participant.read_plan)
-        args = self._args = trainer_plan.copy_arguments(args, state)
+        trainer = trainer_plan.find_trainer()
+        args = self._args = trainer_plan.copy_arguments(trainer, args)
         for name, value in self._select_values(args, kwargs["optimizer"], kwargs["lr_scheduler"]).items():
             setattr(args, name, value)
-        if trainer_plan.configure_length(args, state, self.plan.last_round, self._steps_per_round):
+        if trainer_plan.configure_length(trainer, self.plan.last_round, self._steps_per_round):
             self._planned_last_round = self.plan.last_round
         self._has_own_scheduler = kwargs["lr_scheduler"] is not None
-        _checkpoint_inner_model(kwargs["model"], state)
+        _checkpoint_inner_model(trainer)
 
     def on_train_begin(
         self, args: Any, state: Any, control: Any, *, model: Any, optimizer: Any, **kwargs: Any
@@ -176,11 +181,11 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             )
 
         # The Trainer has read its arguments for this call before a callback of add_callback can copy them.
-        loop_args = args
+        trainer, loop_args = trainer_plan.find_trainer(), args
         if args is not self._args:
-            args = self._args = trainer_plan.copy_arguments(args, state)
-            _checkpoint_inner_model(model, state)
-        self._wrap_callbacks(state)
+            args = self._args = trainer_plan.copy_arguments(trainer, args)
+            _checkpoint_inner_model(trainer)
+        self._wrap_callbacks(trainer.callback_handler)
         self._is_preempted = False
 
         def join(participant: Participant) -> _Parent:
@@ -195,13 +200,15 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         with self._handle_event(state):
             saved = msgspec.convert(state.stateful_callbacks.get(_STATE_KEY, {}), _SavedState)
             progress = saved.progress
-            progress.weight_copy_keys |= self._last_progress.weight_copy_keys
             progress.round_number = progress.round_number or self._last_progress.round_number
+            self._optimizer, self._scheduler = TrainerOptimizer(trainer), kwargs["lr_scheduler"]
             self._round = LocalRound(
-                unwrap_model(model), optimizer, progress, allow_unchecked_model=self._allow_unchecked_model
+                unwrap_model(model),
+                self._optimizer,
+                progress,
+                allow_unchecked_model=self._allow_unchecked_model,
             )
             is_restored = self._round.has_checkpoint_weights(saved.adapter_sample)
-            self._optimizer, self._scheduler = optimizer, kwargs["lr_scheduler"]
             self._schedule = Schedule(
                 args, optimizer, self._scheduler, kwargs["train_dataloader"], state.max_steps
             )
@@ -210,6 +217,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             if self._has_own_scheduler is None:
                 self._has_own_scheduler = self._schedule.is_custom
             self._interval_state, self._origin_step = saved.interval_state, saved.origin_step
+            self._data_seed = saved.data_seed if state.epoch % 1 else None
             self._script_values = saved.script_values | self._script_values
             self._spec = self._consortium.run_request(lambda participant: participant.spec)
             check_model(self._round.model, self._spec, is_resumed=state.global_step > 0)
@@ -217,10 +225,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             if saved.task_id not in ("", parent.task_id):
                 # That task may have retracted the training in the optimizer's state.
                 _logger.warning("the checkpoint is of another task, so the optimizer's state is cleared")
-                optimizers.clear_state(optimizer)
-                self._round.progress = Progress(
-                    weight_copy_keys=progress.weight_copy_keys, load_dtypes=progress.load_dtypes
-                )
+                self._optimizer.clear_state()
+                self._round.progress = Progress(load_dtypes=progress.load_dtypes)
             self._set_parent(parent)
             trainer_plan.warn_of_unused_names(args, self.plan)
             if state.global_step == 0 and (round_count := self._count_planned_rounds()):
@@ -246,6 +252,13 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._example_count += _count_examples(eval_dataloader, results)
         self._evaluation |= results
 
+    def on_epoch_begin(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
+        with self._handle_event(state):
+            if self._data_seed is None:
+                entropy = args.seed if args.data_seed is None else args.data_seed, state.global_step
+                self._data_seed = derive_seed(entropy, self._parent.task_id, self._parent.round_number)
+            seed_sampler(kwargs["train_dataloader"], self._data_seed)
+
     def on_step_begin(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
         with self._handle_event(state):
             self._report_metrics()
@@ -260,11 +273,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         with self._handle_event(state):
             self._round.check_gradients()
             if self._has_own_scheduler and not self._is_finished():
-                trainer_plan.check_peak_rate(self.plan, self._optimizer)
-
-    def on_optimizer_step(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
-        with self._handle_event(state):
-            self._round.end_step()
+                trainer_plan.check_peak_rate(self.plan, self._optimizer.wrapper)
 
     def on_step_end(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
         with self._handle_event(state):
@@ -284,6 +293,9 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
 
     def on_epoch_end(self, args: Any, state: Any, control: Any, **kwargs: Any) -> None:
         with self._handle_event(state):
+            # A run that stops within a pass can resume in it.
+            if not (control.should_training_stop and state.epoch % 1):
+                self._data_seed = None
             if self._steps_per_round is None or control.should_training_stop:
                 self._end_interval(state, control)
 
@@ -315,34 +327,28 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
                 self._parent.round_number,
                 step_count,
             )
-        # Even without a step, the adapter can have the momentum, or a schedule-free optimizer's copy.
+        # Even without a step, the adapter can have the momentum.
         if not is_adapter_replaced:
-            # A later evaluation would move the adapter toward any copy that kept its offset.
-            self._load_parent(state, control, is_new_run=True)
+            self._load_parent(state, control)
         self._evaluation = None
+        if self._planned_last_round:
+            state.max_steps, state.num_train_epochs = state.global_step, math.ceil(state.epoch)
         self._check_planned_end()
 
-    def _wrap_callbacks(self, state: Any) -> None:
-        """Observe the Trainer's other callbacks, which can precede or follow this one in each event."""
-        trainer = trainer_plan.find_trainer(state)
-        if trainer is None or trainer.callback_handler is self._handler:
+    def _wrap_callbacks(self, handler: Any) -> None:
+        """Run directly before and after the optimizer's step, wherever this callback is among the others."""
+        if handler is self._handler:
             return
-        handler = self._handler = trainer.callback_handler
-        call_event = handler.call_event
+        self._handler, call_event = handler, handler.call_event
 
         def call_checked_event(event: str, args: Any, state: Any, *arguments: Any, **options: Any) -> Any:
-            is_checked = event in ("on_step_begin", *_INNER_STEP_EVENTS) and self in handler.callbacks
-            if not is_checked:
-                return call_event(event, args, state, *arguments, **options)
-            if event == "on_pre_optimizer_step":
-                # A preemption's checkpoint can follow an optimizer that runs in the backward pass.
+            if event == "on_optimizer_step" and self in handler.callbacks:
                 with self._handle_event(state):
-                    self._round.record_sample()
-            with self._handle_event(state):
-                with self._round.forbid_changes() if event in _INNER_STEP_EVENTS else nullcontext():
-                    control = call_event(event, args, state, *arguments, **options)
-                if event == "on_step_begin":
-                    self._round.check_not_restored()
+                    self._round.end_step()
+            control = call_event(event, args, state, *arguments, **options)
+            if event == "on_pre_optimizer_step" and self in handler.callbacks:
+                with self._handle_event(state):
+                    self._round.check_unchanged()
             return control
 
         handler.call_event = call_checked_event
@@ -387,6 +393,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._parent.task_id,
             self._script_values,
             self._round.get_checkpoint_sample(),
+            self._data_seed,
         )
         state.stateful_callbacks[_STATE_KEY] = msgspec.to_builtins(saved)
 
@@ -429,7 +436,9 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             if is_at_boundary:
                 self._end_interval(state, control)
         else:
-            self._load_parent(state, control, is_new_run=state.global_step == 0 or not is_restored)
+            if not is_current:
+                self._data_seed = None
+            self._load_parent(state, control)
             self._interval_state = "empty" if is_at_boundary else "partial"
             if not is_at_boundary:
                 _logger.warning(
@@ -499,13 +508,13 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         )
         trained_round = self._round.progress.round_number
         if self._consortium.run_request(lambda participant: participant.needs_state_reset(trained_round)):
-            optimizers.clear_state(self._optimizer)
+            self._optimizer.clear_state()
         if not self._is_finished():
             is_custom = bool(self._has_own_scheduler) and self._schedule.is_custom
             trainer_plan.check_arguments_match(self.plan, self._args, is_custom)
             if is_custom and "learning_rate" in self.plan.hyperparameters:
                 self._schedule.check_peak_factor()
-            trainer = self._args, self._optimizer, self._scheduler
+            trainer = self._args, self._optimizer.wrapper, self._scheduler
             trainer_plan.apply_hyperparameters(self._select_values(*trainer), *trainer, self._schedule)
 
     def _select_values(self, args: Any, optimizer: Any, scheduler: Any) -> dict[str, Any]:
@@ -529,12 +538,12 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         if self._planned_last_round:
             state.compute_steps(self._args, step_count)
             state.max_steps = state.global_step + step_count - step
+            state.num_train_epochs = math.ceil(state.max_steps / (self._schedule.steps_per_epoch or math.inf))
+            trainer_plan.set_reported_length(self._args, step_count // steps, self._steps_per_round)
 
-    def _load_parent(self, state: Any, control: Any, *, is_new_run: bool = False) -> None:
+    def _load_parent(self, state: Any, control: Any) -> None:
         parent = self._parent
-        self._round.load_parent(
-            parent.round_number, parent.fingerprint, parent.tensors, is_new_run=is_new_run
-        )
+        self._round.load_parent(parent.round_number, parent.fingerprint, parent.tensors)
         self._follow_plan(state)
         if self._reported_metrics and self._evaluated_round != parent.model_round:
             self._evaluation, self._example_count, self._evaluated_round = {}, 0, parent.model_round
@@ -551,9 +560,9 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             )
 
 
-def _checkpoint_inner_model(outer_model: Any, state: Any) -> None:
+def _checkpoint_inner_model(trainer: Any) -> None:
     """For a compiled PeftModel, the Trainer would save no tensor of the adapter, and load a whole model."""
-    if not (hasattr(outer_model, "_orig_mod") and (trainer := trainer_plan.find_trainer(state))):
+    if not hasattr(trainer.model, "_orig_mod"):
         return
     save = trainer._save
 
