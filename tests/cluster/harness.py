@@ -11,6 +11,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from fedvault.adapters.base_config import read_base_config
 from fedvault.adapters.base_model import compute_base_digest, find_checkpoint, replace_base_digest
 from fedvault.adapters.reader import create_spec
 from fedvault.formats.blobs import SEGMENT_ELEMENTS
@@ -210,7 +211,9 @@ def run_cluster(
     converted = convert_settings({"members": members, **settings})
     spec, payload = load_layout(layout) if layout else create_spec(model)
     if not layout and (base_directory := find_checkpoint(model.parent / "base_model")):
-        spec = replace_base_digest(spec, compute_base_digest(base_directory))
+        spec = replace_base_digest(
+            spec, compute_base_digest(base_directory), read_base_config(base_directory)
+        )
     port_count = count_ports(converted)
     with ExitStack() as stack:
         base_port = stack.enter_context(reserve_ports(port_count + SPARE_PORT_COUNT))

@@ -1,7 +1,10 @@
 """Every frozen parameter comes from the pinned checkpoint, however Transformers converts it on loading."""
 
 import itertools
+import json
+import shutil
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
@@ -11,10 +14,13 @@ transformers = pytest.importorskip("transformers")
 
 from fedvault import InvalidInputError  # noqa: E402
 from fedvault.adapters import base_weights  # noqa: E402
+from fedvault.adapters.base_config import list_loaded_differences, read_base_config  # noqa: E402
+from fedvault.adapters.base_model import get_base_digest, replace_base_digest  # noqa: E402
 from fedvault.adapters.base_weights import check_base_model  # noqa: E402
 from fedvault.adapters.reader import create_spec  # noqa: E402
 from fedvault.cli.model_options import load_pinned_model  # noqa: E402
 from fedvault.integrations.local_round import LocalRound, Progress  # noqa: E402
+from fedvault.integrations.trainer_optimizer import TrainerOptimizer  # noqa: E402
 
 SIZES = {"hidden_size": 16, "intermediate_size": 24, "num_hidden_layers": 2, "num_attention_heads": 2}
 DECODER = SIZES | {"vocab_size": 96, "num_key_value_heads": 2, "head_dim": 8}
@@ -112,6 +118,99 @@ def test_local_path_does_not_identify_an_unpinned_base(tmp_path):
         check_base_model(model, spec, tmp_path / "other" / "base")
 
 
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_checkpoint_of_another_storage_format_is_named(tmp_path, is_sharded):
+    base = save_base(tmp_path, "LlamaForCausalLM", DECODER)
+    model, spec = pin_model(tmp_path, base, target_modules=["q_proj"])
+    (published := tmp_path / "published").mkdir()
+    file_name = "pytorch_model-00001-of-00002.bin" if is_sharded else "pytorch_model.bin"
+    (published / file_name).touch()
+    for item in (spec, create_spec(tmp_path / "model-0")[0]):
+        with pytest.raises(
+            InvalidInputError, match=rf"no model.safetensors.*only {file_name}.*save_pretrained"
+        ):
+            check_base_model(model, item, published)
+
+
+def load_copy(directory, edit_fields):
+    """Return model 0 on a copy of the base whose config.json `edit_fields` has changed."""
+    path = shutil.copytree(directory / "base", directory / "copy") / "config.json"
+    edit_fields(fields := json.loads(path.read_text()))
+    path.write_text(json.dumps(fields))
+    base = getattr(transformers, fields["architectures"][0]).from_pretrained(path.parent)
+    return peft.PeftModel.from_pretrained(base, directory / "model-0")
+
+
+@pytest.mark.parametrize(
+    ("class_name", "edit_fields", "message"),
+    [
+        (
+            "LlamaForCausalLM",
+            lambda fields: fields.pop("rope_parameters"),
+            "rope_theta is 10000.0, expected 5",
+        ),
+        ("LlamaForCausalLM", lambda fields: fields.update(hidden_act="gelu"), 'hidden_act is "gelu"'),
+        ("LlamaForCausalLM", lambda fields: fields.update(rms_norm_eps=0.1), "rms_norm_eps is 0.1"),
+        ("MixtralForCausalLM", lambda fields: fields.update(sliding_window=2), "sliding_window is 2"),
+        ("MixtralForCausalLM", lambda fields: fields.update(num_experts_per_tok=1), "num_experts_per_tok"),
+        (
+            "Gemma3ForConditionalGeneration",
+            lambda fields: fields["text_config"].update(query_pre_attn_scalar=1),
+            "text_config.query_pre_attn_scalar is 1",
+        ),
+    ],
+)
+def test_pinned_weights_with_another_config_are_refused(tmp_path, caplog, class_name, edit_fields, message):
+    rope = {"rope_parameters": {"rope_type": "default", "rope_theta": 5e5}} if "Llama" in class_name else {}
+    base = save_base(tmp_path, class_name, ARCHITECTURES[class_name] | rope)
+    spec, model = pin_model(tmp_path, base, target_modules=["q_proj"])[1], load_copy(tmp_path, edit_fields)
+    with pytest.raises(InvalidInputError, match=message):
+        check_base_model(model, spec)
+    base_weights._warn_once.cache_clear()
+    check_base_model(model, spec, allow_unchecked_model=True)
+    assert message in caplog.text
+
+
+def test_config_of_another_version_with_a_scripts_settings_is_accepted(tmp_path, caplog):
+    def edit_fields(fields):
+        # Transformers 4 has these names.
+        fields |= {
+            "rope_theta": fields.pop("rope_parameters")["rope_theta"],
+            "torch_dtype": fields.pop("dtype"),
+        }
+        fields |= {"use_cache": False, "pad_token_id": 3, "attention_dropout": 0.5, "num_labels": 5}
+
+    rope = {"rope_parameters": {"rope_type": "default", "rope_theta": 5e5}}
+    base = save_base(tmp_path, "LlamaForCausalLM", DECODER | rope)
+    spec = pin_model(tmp_path, base, target_modules=["q_proj"])[1]
+    check_base_model(load_copy(tmp_path, edit_fields), spec)
+    assert "config differs" not in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("class_name", "settings"),
+    [
+        ("LongformerModel", SIZES | {"vocab_size": 96, "attention_window": 4}),
+        ("Mamba2Model", {"vocab_size": 96, "hidden_size": 16, "num_heads": 4, "head_dim": 8, "n_groups": 1}),
+    ],
+)
+def test_config_with_expanded_or_infinite_values_is_accepted(tmp_path, class_name, settings):
+    getattr(transformers, class_name).config_class(**settings).save_pretrained(tmp_path)
+    model = transformers.AutoModel.from_config(transformers.AutoConfig.from_pretrained(tmp_path))
+    assert list_loaded_differences(model.config, read_base_config(tmp_path)) == []
+
+
+def test_spec_with_only_a_digest_warns_of_a_config_that_differs_from_its_file(tmp_path, caplog):
+    base = save_base(tmp_path, "LlamaForCausalLM", DECODER)
+    model, spec = pin_model(tmp_path, base, target_modules=["q_proj"])
+    spec = replace_base_digest(spec, get_base_digest(spec))
+    check_base_model(model, spec)
+    assert "config differs" not in caplog.text
+    base.config.rms_norm_eps = 0.1
+    check_base_model(model, spec)
+    assert "rms_norm_eps is 0.1" in caplog.text
+
+
 @pytest.mark.parametrize("initializer", ["pissa", "olora"])
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 @pytest.mark.parametrize(
@@ -149,7 +248,8 @@ def test_running_statistics_that_training_changes_are_refused(tmp_path):
     sizes = {"embedding_size": 4, "hidden_sizes": [4], "depths": [1], "layer_type": "basic"}
     base = save_base(tmp_path, "ResNetForImageClassification", sizes)
     model, spec = pin_model(tmp_path, base, target_modules=["convolution"])
-    local_round = LocalRound(model, torch.optim.SGD(model.parameters()), Progress())
+    optimizer = TrainerOptimizer(SimpleNamespace(optimizer=torch.optim.SGD(model.parameters())))
+    local_round = LocalRound(model, optimizer, Progress())
     model.eval()(torch.ones(2, 3, 16, 16))
     local_round.check_gradients()
     check_base_model(model, spec)

@@ -1,4 +1,4 @@
-"""The digest of a base model's checkpoint, and its entry in the spec."""
+"""The digest of a base model's checkpoint, and the spec's entries for it and for that model's config."""
 
 import json
 import os
@@ -10,16 +10,18 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
+from fedvault.adapters.base_config import BaseConfig
 from fedvault.adapters.reader import prefix_errors
 from fedvault.adapters.sources import read_header
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.spec import AdapterSpec
 
-# A field of the spec's adapter_config, because a new field of AdapterSpec would change version 1 digests.
-DIGEST_FIELD = "base_model_digest"
+# Fields of the spec's adapter_config, because a new field of AdapterSpec would change version 1 digests.
+DIGEST_FIELD, CONFIG_FIELD = "base_model_digest", "base_model_config"
 _WEIGHTS_FILE = "model.safetensors"
 _INDEX_FILE = "model.safetensors.index.json"
+_WEIGHT_SUFFIXES = (".safetensors", ".bin", ".pt", ".pth", ".ckpt", ".gguf", ".h5", ".msgpack", ".onnx")
 _READ_BYTES = 16 << 20
 _MAX_THREAD_COUNT = 8
 
@@ -69,13 +71,43 @@ def find_checkpoint(name: str | os.PathLike[str], revision: str | None = None) -
     return find_cached_checkpoint(os.fspath(name), revision)
 
 
+def _list_weight_files(directories: list[Path]) -> list[Path]:
+    """Return the files of any storage format in `directories`, also one level below them."""
+    paths = (path for item in directories for pattern in ("*", "*/*") for path in sorted(item.glob(pattern)))
+    return [path for path in paths if path.suffix in _WEIGHT_SUFFIXES and path.name != "training_args.bin"]
+
+
 def describe_missing_checkpoint(name: object) -> str:
+    """Return why `find_checkpoint` has no result for `name`."""
     if not name:
         return "the base model has no name"
-    return (
-        f"the base model {str(name)!r} has no {_WEIGHTS_FILE} or {_INDEX_FILE}, "
-        "as a directory or in the Hugging Face cache"
-    )
+    subject, directory = f"the base model {str(name)!r}", Path(str(name)).expanduser()
+    if os.path.isdir(directory):
+        if not os.access(directory, os.R_OK | os.X_OK):
+            return f"{subject} is a directory that this user cannot read"
+        location, directories = "in its directory", [directory]
+    elif os.path.isfile(directory):
+        return f"{subject} is a file, expected the directory that save_pretrained writes"
+    else:
+        try:
+            from huggingface_hub.constants import HF_HUB_CACHE
+        except ImportError:
+            return f"{subject} is no directory, and huggingface_hub, which reads the cache, is not installed"
+        location = f"as a directory or in the Hugging Face cache {HF_HUB_CACHE}, which HF_HOME selects"
+        directories = []
+        with suppress(OSError, ValueError):
+            snapshots = Path(HF_HUB_CACHE, f"models--{str(name).replace('/', '--')}", "snapshots")
+            directories = sorted(snapshots.iterdir())
+    description = f"{subject} has no {_WEIGHTS_FILE} or {_INDEX_FILE} {location}"
+    paths = _list_weight_files(directories)
+    if usable := next((path.parent for path in paths if find_checkpoint(path.parent)), None):
+        return f"{description}, but another revision or subfolder is in {usable}"
+    if paths:
+        description += (
+            f", only {paths[0].name}. Convert it: load it with from_pretrained, write it to another "
+            "directory with save_pretrained, and use that directory"
+        )
+    return description
 
 
 def _list_files(directory: Path) -> list[Path]:
@@ -127,16 +159,24 @@ def get_base_digest(spec: AdapterSpec) -> str | None:
     return None if digest is None else str(digest)
 
 
+def get_base_config(spec: AdapterSpec) -> BaseConfig | None:
+    """Return the base model's config that `spec` pins, if any."""
+    config = json.loads(spec.adapter_config).get(CONFIG_FIELD)
+    return config if isinstance(config, dict) else None
+
+
 def describe_base_model(spec: AdapterSpec) -> str:
     digest = get_base_digest(spec)
     return f"{get_base_name(spec)[0] or 'unnamed'}, {f'digest {digest}' if digest else 'not pinned'}"
 
 
-def replace_base_digest(spec: AdapterSpec, digest: str | None) -> AdapterSpec:
-    """Return `spec` with that pinned digest, or with none."""
-    if get_base_digest(spec) == digest:
+def replace_base_digest(
+    spec: AdapterSpec, digest: str | None, config: BaseConfig | None = None
+) -> AdapterSpec:
+    """Return `spec` with that pinned digest and config of the base model, or without each that is None."""
+    if (get_base_digest(spec), get_base_config(spec)) == (digest, config):
         return spec
-    config = json.loads(spec.adapter_config)
-    config.pop(DIGEST_FIELD, None)
-    pin = {DIGEST_FIELD: digest} if digest else {}
-    return replace(spec, adapter_config=json.dumps(config | pin, indent=2))
+    pins = {DIGEST_FIELD: digest, CONFIG_FIELD: config}
+    fields = {name: value for name, value in json.loads(spec.adapter_config).items() if name not in pins}
+    fields |= {name: value for name, value in pins.items() if value}
+    return replace(spec, adapter_config=json.dumps(fields, indent=2))

@@ -2,6 +2,7 @@
 
 import copy
 import json
+import logging
 import math
 import os
 import re
@@ -15,9 +16,11 @@ from typing import Any
 import torch
 from safetensors import safe_open
 from torch.distributed.tensor import DTensor
+from transformers import PreTrainedConfig
 from transformers.core_model_loading import revert_weight_conversion
 
 from fedvault.adapters import base_model as checkpoints
+from fedvault.adapters.base_config import list_loaded_differences, read_base_config
 from fedvault.adapters.names import normalize_name
 from fedvault.adapters.quantized_weights import has_checkpoint_values, is_bitsandbytes_weight, is_stored_index
 from fedvault.adapters.rewritten_weights import Rewrite, find_rewrite
@@ -37,6 +40,8 @@ STATISTICS_ADVICE = (
     "Running statistics are not part of the adapter, so the member's model would differ from the global one. "
     "Keep their modules in evaluation mode"
 )
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -231,9 +236,12 @@ def _find_unpinned_checkpoint(spec: AdapterSpec, base_model_directory: str | os.
     # A local path in model 0 identifies nothing: each member can have other weights there.
     directory = checkpoints.find_cached_checkpoint(name, revision)
     if not (directory := directory or checkpoints.find_checkpoint(base_model_directory or "")):
+        if not base_model_directory and checkpoints.find_checkpoint(name):
+            cause = f"model 0 names the local path {name!r}, which can have other weights at each member"
+        else:
+            cause = checkpoints.describe_missing_checkpoint(base_model_directory or name)
         raise InvalidInputError(
-            f"the task pins no base model, and the Hugging Face cache lacks the one that model 0 names "
-            f"({name or 'none'}), so the base weights cannot be checked. Download that model, or confirm "
+            f"the task pins no base model, and {cause}. Download the model that model 0 names, or confirm "
             "your checkpoint with the founders and pass it as base_model_directory. A Client takes the "
             "adapter's tensors or directory instead"
         )
@@ -261,6 +269,34 @@ def _find_checked_checkpoint(
     return directory
 
 
+@lru_cache(maxsize=8)
+def _warn_once(message: str) -> None:
+    _logger.warning("%s", message)
+
+
+def _check_base_config(model: Any, spec: AdapterSpec, directory: Path, allow_unchecked_model: bool) -> None:
+    """A task without a pinned config may have agreed on a change of its checkpoint's, so it only warns."""
+    pinned, config = checkpoints.get_base_config(spec), getattr(model.get_base_model(), "config", None)
+    if not isinstance(config, PreTrainedConfig) or not (expected := pinned or read_base_config(directory)):
+        return
+    differences = list_loaded_differences(config, expected)
+    # PEFT counts the replicated layers in the config.
+    if json.loads(spec.adapter_config).get("layer_replication"):
+        differences = [
+            item for item in differences if not item.startswith(("num_hidden_layers ", "n_layer "))
+        ]
+    if not differences:
+        return
+    source = "the pinned one" if pinned else f"that in {directory}"
+    message = f"the base model's config differs from {source}: {'; '.join(differences)}"
+    if pinned and not allow_unchecked_model:
+        raise InvalidInputError(
+            f"{message}. Load the model with the founders' config.json. If the difference does not change "
+            "its output, pass allow_unchecked_model=True to the integration"
+        )
+    _warn_once(message)
+
+
 def check_base_model(
     model: Any,
     spec: AdapterSpec,
@@ -268,12 +304,15 @@ def check_base_model(
     *,
     allow_unchecked_model: bool = False,
 ) -> None:
-    """Raise InvalidInputError unless a PeftModel's base weights come from the checkpoint of `spec`.
+    """Raise InvalidInputError unless a PeftModel's base has the checkpoint and the config of `spec`.
 
     Pass `base_model_directory` if the model's name_or_path does not lead to the files that were loaded.
-    `allow_unchecked_model` accepts quantized weights that cannot be compared with those files.
+    `allow_unchecked_model` accepts quantized weights that cannot be compared with those files, and
+    only warns of another config.
     """
-    names = _check_loaded_weights(model, spec, _find_checked_checkpoint(model, spec, base_model_directory))
+    directory = _find_checked_checkpoint(model, spec, base_model_directory)
+    names = _check_loaded_weights(model, spec, directory)
+    _check_base_config(model, spec, directory, allow_unchecked_model)
     if names and not allow_unchecked_model:
         raise InvalidInputError(
             f"{len(names)} quantized base weights, such as {names[0]}, cannot be compared with the "

@@ -5,7 +5,9 @@ import logging
 import re
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any, Literal
+
+import msgspec
 
 from fedvault.adapters.names import EXPERT_HINT, has_expert_tensor
 from fedvault.errors import InvalidInputError
@@ -51,9 +53,28 @@ _IGNORED_FIELDS = frozenset(
         *("megatron_core", "qalora_group_size", "velora_config", "runtime_config"),
         *("eva_config", "loftq_config", "corda_config", "lora_ga_config", "astra_config"),
         # A local path or a hub id does not identify the base weights, and PEFT does not save their digest.
-        *("base_model_name_or_path", "revision", "base_model_digest"),
+        *("base_model_name_or_path", "revision", "base_model_digest", "base_model_config"),
     }
 )
+
+_Rank = Annotated[int, msgspec.Meta(gt=0)]
+_Names = list[str] | str | None
+# The types that PEFT needs to load model 0. It would take the string "false" as true.
+_FIELD_TYPES: dict[str, Any] = {
+    "r": _Rank,
+    "lora_alpha": float,
+    "lora_dropout": Annotated[float, msgspec.Meta(ge=0, le=1)],
+    "bias": Literal["none", "all", "lora_only"],
+    "rank_pattern": dict[str, _Rank] | None,
+    "alpha_pattern": dict[str, float] | None,
+    "layers_to_transform": list[int] | int | None,
+    "layer_replication": list[tuple[int, int]] | None,
+    "trainable_token_indices": list[int] | dict[str, list[int]] | None,
+    **dict.fromkeys(("target_modules", "exclude_modules", "layers_pattern"), _Names),
+    **dict.fromkeys(("modules_to_save", "target_parameters"), list[str] | None),
+    **dict.fromkeys(("base_model_name_or_path", "revision", "task_type"), str | None),
+    **dict.fromkeys(("use_rslora", "use_dora", "use_qalora", "lora_bias", "fan_in_fan_out"), bool | None),
+}
 
 _LOAD_HINT = (
     "Train from the global model: load it with "
@@ -122,6 +143,11 @@ def check_initial_config(config: Mapping[str, Any]) -> None:
         raise InvalidInputError(
             f"field 'peft_type' is {json.dumps(config.get('peft_type'))}, expected \"LORA\""
         )
+    for field in sorted(config.keys() & _FIELD_TYPES):
+        try:
+            msgspec.convert(config[field], _FIELD_TYPES[field])
+        except msgspec.ValidationError as error:
+            raise InvalidInputError(f"field {field!r} is {json.dumps(config[field])}: {error}") from None
     if _normalize_unset(config.get("kasa_config")) is not None:
         raise InvalidInputError(
             "field 'kasa_config' is set, expected null: KaSA changes the base weights at each load, so no "
@@ -137,6 +163,20 @@ def check_initial_config(config: Mapping[str, Any]) -> None:
             "Save with path_initial_model_for_weight_conversion to get plain LoRA, or share the modified "
             "base model and set the field to true"
         )
+
+
+def check_initial_ranks(config: Mapping[str, Any], shapes: Mapping[str, tuple[int, ...]]) -> None:
+    """Raise InvalidInputError if PEFT would create factors of another rank than model 0's tensors have."""
+    # The factors of experts stack one pair for each expert.
+    if "r" not in config or config.get("target_parameters"):
+        return
+    ranks = sorted({config["r"], *(config.get("rank_pattern") or {}).values()})
+    for name, shape in shapes.items():
+        if name.endswith((".lora_A.weight", ".lora_embedding_A")) and shape and shape[0] not in ranks:
+            raise InvalidInputError(
+                f"tensor {name} has the rank {shape[0]}, expected one of {ranks}, from the fields 'r' and "
+                "'rank_pattern'"
+            )
 
 
 def check_config(config: Mapping[str, Any], spec: AdapterSpec) -> None:

@@ -30,7 +30,8 @@ def has_expert_tensor(names: Iterable[str]) -> bool:
 def normalize_name(key: str) -> str:
     """Return `key` without the segments of model wrappers and without the adapter name."""
     name = ".".join(segment for segment in key.split(".") if segment not in _WRAPPER_SEGMENTS)
-    name = re.sub(r"^(module\.)+", "", name)
+    # DDP adds `module`, and Opacus `_module`.
+    name = re.sub(r"^(_?module\.)+", "", name)
     for pattern, replacement in _ADAPTER_NAME_RULES:
         name = pattern.sub(replacement, name)
     return name

@@ -21,10 +21,12 @@ from fedvault.formats.spec import AdapterSpec, Dtype
 
 
 def unwrap_model(model: Any) -> Any:
-    """Return the PeftModel inside any DistributedDataParallel and torch.compile wrappers."""
+    """Return the PeftModel inside any wrappers of torch.compile, DistributedDataParallel and Opacus."""
     while not isinstance(model, PeftModel):
         children = dict(model.named_children())
-        inner = children.get("_orig_mod", children.get("module"))
+        inner = next(
+            (children[name] for name in ("_orig_mod", "module", "_module") if name in children), None
+        )
         if inner is None:
             raise InvalidInputError(
                 f"the model has type {type(model).__name__}, expected a PeftModel from get_peft_model or "

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedvault.adapters.config import check_config, check_initial_config, read_config
+from fedvault.adapters.config import check_config, check_initial_config, check_initial_ranks, read_config
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE, find_adapter_directory
 from fedvault.adapters.names import EXPERT_HINT, has_expert_tensor, normalize_names
 from fedvault.adapters.payload import Array, PayloadLayout
@@ -221,6 +221,7 @@ def create_spec(adapter_directory: str | os.PathLike[str]) -> tuple[AdapterSpec,
     with prefix_errors(directory / WEIGHTS_FILE), open_tensor_file(directory / WEIGHTS_FILE) as file_sources:
         sources = _normalize_sources(file_sources)
         _check_not_empty(sources)
+        check_initial_ranks(config, {name: source.shape for name, source in sources.items()})
         dtype_names = {source.dtype.name for source in sources.values()}
         dtype: Dtype = "float32"
         if dtype_names == {"float16"}:

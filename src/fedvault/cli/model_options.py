@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 base_model_option = click.option(
     "--base-model",
     metavar="DIR_OR_NAME",
-    help="The base model's checkpoint, whose digest the spec pins. Default: the one that model 0 names.",
+    help="The checkpoint whose digest and config the spec pins. Default: the one that model 0 names.",
 )
 
 
@@ -51,7 +51,8 @@ def load_pinned_model(
     Otherwise a saved model keeps the pin of its task, which only `base_model` can change.
     """
     from fedvault.adapters import base_model as checkpoints
-    from fedvault.client.model_card import read_card_base_digest
+    from fedvault.adapters.base_config import read_base_config
+    from fedvault.client.model_card import read_card_base_config, read_card_base_digest
 
     spec, payload = load_initial_model(model, layout, max_layout_elements)
     name, revision = checkpoints.get_base_name(spec)
@@ -63,6 +64,7 @@ def load_pinned_model(
         )
     directory = checkpoints.find_checkpoint(name if base_model is None else base_model, revision)
     card_digest = read_card_base_digest(model) if model and base_model is None else None
+    card_config = read_card_base_config(model) if model and card_digest else None
     if directory:
         digest = checkpoints.compute_base_digest(directory)
         if card_digest not in (None, digest):
@@ -70,11 +72,13 @@ def load_pinned_model(
                 f"the checkpoint in {directory} has the digest {digest}, but the model card in {model} names "
                 f"{card_digest}. Pass the directory of the checkpoint to pin as --base-model"
             )
-        return checkpoints.replace_base_digest(spec, digest), payload
+        return checkpoints.replace_base_digest(
+            spec, digest, card_config or read_base_config(directory)
+        ), payload
     if base_model is not None:
         raise InvalidInputError(f"--base-model: {checkpoints.describe_missing_checkpoint(base_model)}")
     if card_digest:
-        return checkpoints.replace_base_digest(spec, card_digest), payload
+        return checkpoints.replace_base_digest(spec, card_digest, card_config), payload
     if model:
         print_progress(
             f"warning: {checkpoints.describe_missing_checkpoint(name)}, so this command neither pins nor "

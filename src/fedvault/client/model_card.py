@@ -6,7 +6,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from fedvault.adapters.base_model import get_base_digest, get_base_name
+from fedvault.adapters.base_config import BaseConfig
+from fedvault.adapters.base_model import get_base_config, get_base_digest, get_base_name
 from fedvault.adapters.directory import find_adapter_directory
 from fedvault.adapters.writer import CARD_FILE
 from fedvault.runtime.dates import format_time
@@ -75,6 +76,15 @@ def read_card_base_digest(adapter_path: Path) -> str | None:
     return _search_card(adapter_path, r'^\| Base model digest \| `"([0-9a-f]{64})"` \|$')
 
 
+def read_card_base_config(adapter_path: Path) -> BaseConfig | None:
+    """Return the base model's config that the task of a saved model pins."""
+    text = _search_card(adapter_path, r'^\| Base model config \| `(".*")` \|$')
+    with suppress(ValueError, RecursionError):
+        if text and isinstance(config := json.loads(json.loads(text)), dict):
+            return config
+    return None
+
+
 def format_model_card(model: "Model") -> str:
     base_name, base_digest = get_base_name(model.spec)[0], get_base_digest(model.spec)
     manifest = model.manifest
@@ -89,6 +99,8 @@ def format_model_card(model: "Model") -> str:
         "Base model": _quote_text(base_name) if base_name else "unnamed",
         "Base model digest": _quote_text(base_digest) if base_digest else "not pinned",
     }
+    if base_config := get_base_config(model.spec):
+        fields["Base model config"] = _quote_text(json.dumps(base_config))
     if model.ancestry.rollbacks:
         fields["Rollbacks"] = ", ".join(
             f"to model {item.restored_round} at ledger index {item.ledger_index}"

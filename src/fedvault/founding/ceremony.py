@@ -9,7 +9,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from fedvault.adapters.base_model import get_base_digest, replace_base_digest
+from fedvault.adapters.base_config import describe_file_differences
+from fedvault.adapters.base_model import get_base_config, get_base_digest, replace_base_digest
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.errors import IntegrityError, InvalidInputError
 from fedvault.formats import config as formats
@@ -277,6 +278,11 @@ def check_model(genesis: Genesis, spec: AdapterSpec, model: Buffer) -> None:
         )
     if digest and expected_digest and digest != expected_digest:
         raise IntegrityError(f"the base model has the digest {digest}, expected {expected_digest}")
+    config, expected_config = get_base_config(spec), get_base_config(genesis.spec)
+    if config and not expected_config and genesis.version > 3:
+        raise IntegrityError("the genesis pins no config of the base model; draft it again with --base-model")
+    if config and expected_config and (differences := describe_file_differences(config, expected_config)):
+        raise IntegrityError(f"the base model's config.json differs from the pinned one: {differences}")
     is_equal = replace_base_digest(spec, None) == replace_base_digest(genesis.spec, None)
     if not is_equal or genesis.update_length != PayloadLayout(spec).length:
         raise IntegrityError("the adapter spec in the genesis differs from model 0's dtype or config")

@@ -1,16 +1,29 @@
+import dataclasses
 import json
+import re
 import shutil
+import sys
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import pytest
 from blake3 import blake3
+from msgspec.structs import replace
 from safetensors.numpy import load_file, save_file
 
 from fedvault import IntegrityError, InvalidInputError
-from fedvault.adapters.base_model import compute_base_digest, get_base_digest, replace_base_digest
+from fedvault.adapters.base_config import read_base_config
+from fedvault.adapters.base_model import (
+    compute_base_digest,
+    describe_missing_checkpoint,
+    get_base_config,
+    get_base_digest,
+    replace_base_digest,
+)
 from fedvault.adapters.reader import build_payload, create_spec
 from fedvault.adapters.writer import has_saved_config, save_adapter
+from fedvault.cli.model_options import load_pinned_model
 from fedvault.founding.ceremony import check_model
 from fedvault.home.directory import read_genesis
 from tests.cluster.harness import SMALL_MODEL, run_cli
@@ -79,6 +92,79 @@ def test_founding_pins_the_base_and_approval_compares_it(tensors, tmp_path):
     save_file(tensors, tmp_path / "model.safetensors")
     with pytest.raises(IntegrityError, match=f"base model has the digest .*, expected {digest}"):
         check_model(genesis, replace_base_digest(spec, compute_base_digest(tmp_path)), payload)
+
+
+def test_founding_pins_the_config_and_approval_compares_it(tmp_path):
+    run_cli("cluster", "init", tmp_path / "c", "--model", SMALL_MODEL, "--base-model", BASE_MODEL)
+    genesis, (spec, payload) = read_genesis(tmp_path / "c" / "genesis.json"), create_spec(SMALL_MODEL)
+    digest, config = compute_base_digest(BASE_MODEL), read_base_config(BASE_MODEL)
+    assert get_base_config(genesis.spec) == config and config["hidden_act"] == "silu"
+    check_model(genesis, replace_base_digest(spec, digest, config | {"transformers_version": "9"}), payload)
+    with pytest.raises(IntegrityError, match='hidden_act is "gelu", expected "silu"'):
+        check_model(genesis, replace_base_digest(spec, digest, config | {"hidden_act": "gelu"}), payload)
+    unpinned = replace(genesis, spec=replace_base_digest(spec, digest))
+    with pytest.raises(IntegrityError, match="pins no config"):
+        check_model(unpinned, genesis.spec, payload)
+
+
+def test_saved_model_keeps_both_pins_without_the_checkpoint(cluster, tmp_path):
+    model = cluster.get_client().get_model()
+    spec = replace_base_digest(model.spec, "ab" * 32, {"model_type": "`a|b<\n", "rope_theta": 5e5})
+    dataclasses.replace(model, spec=spec).save(tmp_path / "saved")
+    assert "base_model_config" not in (tmp_path / "saved" / "adapter_config.json").read_text()
+    assert load_pinned_model(tmp_path / "saved", None, None)[0] == spec
+
+
+@pytest.mark.parametrize(
+    ("file_name", "expected"),
+    [
+        ("pytorch_model.bin", "only pytorch_model.bin. Convert it"),
+        ("model.fp16.safetensors", "only model.fp16.safetensors"),
+        ("consolidated.safetensors", "only consolidated.safetensors"),
+        ("model-q4.gguf", "only model-q4.gguf"),
+        ("onnx/model.onnx", "only model.onnx"),
+        ("text_encoder/model.safetensors", "subfolder is in .*/text_encoder$"),
+    ],
+)
+def test_missing_checkpoint_names_the_storage_format(tmp_path, file_name, expected):
+    (tmp_path / file_name).parent.mkdir(exist_ok=True)
+    (tmp_path / file_name).touch()
+    assert re.search(expected, describe_missing_checkpoint(tmp_path))
+    assert "is a file" in describe_missing_checkpoint(tmp_path / file_name)
+
+
+def test_missing_checkpoint_names_the_cache_and_its_files(tmp_path, monkeypatch):
+    monkeypatch.setitem(sys.modules, "huggingface_hub.constants", None)
+    assert "huggingface_hub, which reads the cache, is not installed" in describe_missing_checkpoint("a/b")
+    monkeypatch.setitem(sys.modules, "huggingface_hub.constants", SimpleNamespace(HF_HUB_CACHE=str(tmp_path)))
+    assert f"cache {tmp_path}, which HF_HOME selects" in describe_missing_checkpoint("a/b")
+    (snapshot := tmp_path / "models--a--b" / "snapshots" / "commit").mkdir(parents=True)
+    (snapshot / "pytorch_model.bin").touch()
+    assert "only pytorch_model.bin" in describe_missing_checkpoint("a/b")
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"r": "4"},
+        {"r": 4.0},
+        {"r": 0},
+        {"r": 5},
+        {"lora_alpha": "8"},
+        {"lora_dropout": 2},
+        {"use_dora": "false"},
+        {"bias": "None"},
+        {"target_modules": {"q_proj": 1}},
+        {"rank_pattern": {"q_proj": "4"}},
+        {"modules_to_save": "lm_head"},
+    ],
+    ids=str,
+)
+def test_model_0_with_a_config_that_peft_cannot_load_is_refused(tmp_path, fields):
+    path = shutil.copytree(SMALL_MODEL, tmp_path / "model") / "adapter_config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | fields))
+    with pytest.raises(InvalidInputError, match=f"fields? '{next(iter(fields))}'"):
+        create_spec(path.parent)
 
 
 def test_local_base_path_is_pinned_with_a_warning(tmp_path):
