@@ -14,10 +14,12 @@ import math
 
 import numpy as np
 import torch
+from peft import get_peft_model_state_dict
 from torch.nn.utils import clip_grad_norm_, parameters_to_vector, vector_to_parameters
 
 from benchmarks import topic_classification
 from benchmarks.topic_classification import SCENARIOS, TRAINED_LAYER_COUNT
+from fedvault.adapters.peft_models import load_adapter_tensors
 from fedvault.aggregation import kernels, rules
 
 BATCH_SIZE = 8
@@ -49,6 +51,17 @@ class Trainers:
 
     def get_weights(self):
         return parameters_to_vector(self._parameters).detach().numpy()
+
+    def save_adapter(self, directory):
+        self._model.save_pretrained(directory, save_embedding_layers=False)
+
+    def convert_to_tensors(self, weights):
+        vector_to_parameters(torch.tensor(weights), self._parameters)
+        return get_peft_model_state_dict(self._model, save_embedding_layers=False)
+
+    def convert_to_weights(self, tensors):
+        load_adapter_tensors(self._model, tensors)
+        return self.get_weights()
 
     def train_member(self, index, parent, learning_rates):
         vector_to_parameters(torch.tensor(parent), self._parameters)
