@@ -1,28 +1,24 @@
 """A masked round's model as a change of its parent, one slice at a time, in float32 arithmetic.
 
-An encoded delta is a float32 step for each row of ROW_ELEMENTS values, then an int16 code for each value.
+An encoded delta is a float32 step for each DELTA_ROW_ELEMENTS values, then an int16 code for each value.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedvault.formats.encoding import Buffer
+from fedvault.formats.masking import DELTA_ROW_ELEMENTS
 from fedvault.formats.sizes import divide_rounding_up, round_up
 from fedvault.masking.scales import SliceLayout
 from fedvault.masking.scratch import get_scratch
 
-ROW_ELEMENTS = 256
 MAX_CODE = 32767
 
 
-def count_delta_bytes(element_count: int) -> int:
-    return 4 * divide_rounding_up(element_count, ROW_ELEMENTS) + 2 * element_count
-
-
 def _convert_to_rows(values: NDArray[np.int16] | NDArray[np.int32]) -> NDArray[np.float32]:
-    rows = get_scratch("rows", round_up(len(values), ROW_ELEMENTS), np.float32)
+    rows = get_scratch("rows", round_up(len(values), DELTA_ROW_ELEMENTS), np.float32)
     rows[: len(values)], rows[len(values) :] = values, 0
-    return rows.reshape(-1, ROW_ELEMENTS)
+    return rows.reshape(-1, DELTA_ROW_ELEMENTS)
 
 
 def encode_delta(total: NDArray[np.int32], mean_step: float) -> bytes:
@@ -39,7 +35,7 @@ def apply_delta(
     layout: SliceLayout, index: int, parent: NDArray[np.float32], delta: Buffer, output: NDArray[np.float32]
 ) -> None:
     """Write parent + (code * step) * scale to `output`. `delta` has `count_delta_bytes` arbitrary bytes."""
-    steps = np.frombuffer(delta, "<f4", divide_rounding_up(len(parent), ROW_ELEMENTS))
+    steps = np.frombuffer(delta, "<f4", divide_rounding_up(len(parent), DELTA_ROW_ELEMENTS))
     rows = _convert_to_rows(np.frombuffer(delta, "<i2", len(parent), steps.nbytes))
     with np.errstate(all="ignore"):
         changes = np.multiply(rows, steps[:, None], rows).reshape(-1)[: len(parent)]

@@ -12,6 +12,7 @@ import msgspec
 from fedvault.aggregation.rules import CLIPPING_RULES
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Config
+from fedvault.formats.masking import count_delta_bytes
 from fedvault.founding.settings import ConsortiumSettings
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench.figures import RoundFigures
@@ -32,7 +33,6 @@ from fedvault.local_cluster.ports import get_loopback_address, reserve_ports
 from fedvault.local_cluster.resources import check_resources
 from fedvault.local_cluster.synthetic import load_layout
 from fedvault.local_cluster.temporary import create_guarded_directory
-from fedvault.masking.deltas import count_delta_bytes
 from fedvault.runtime.host_resources import count_usable_cores
 
 SETTLE_SECONDS = 3.0
