@@ -18,7 +18,7 @@ from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.keyring import iterate_group_keys
 from fedvault.shards.fingerprints import compute_fingerprint
 from fedvault.shards.geometry import Geometry
-from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 
 ROUND_PAUSE_SECONDS = 1.0
 
@@ -111,6 +111,18 @@ def create_newcomer(cluster, name, region=None):
         home = cluster.get_member_home(name)
     shutil.copy(cluster.genesis_path, home)
     return home / "public.json"
+
+
+def create_inspector(cluster, name, port_index=0):
+    """Create an inspector with `found inspector`, and return the path of its public file."""
+    is_hosted = cluster.get_home(name).exists()
+    home = cluster.get_home(name) if is_hosted else cluster.get_inspector_home(name)
+    options = ("--home", home, "--host", "127.0.0.1", "--port", cluster.spare_ports[port_index], "--json")
+    path = run_cli("found", "inspector", *options, *(() if is_hosted else ("--name", name))).json[
+        "public_file"
+    ]
+    shutil.copy(cluster.genesis_path, home)
+    return path
 
 
 class Trainers:

@@ -16,9 +16,11 @@ MEMBERS = ["north", "east", "south", "west"]
 CONFIG = '[aggregation]\naggregators = ["north"]\n[storage]\nparity_shards = 1\n' + "".join(
     f'[[members]]\nname = "{name}"\nweight = {weight}\n' for weight, name in enumerate(MEMBERS, 1)
 )
+MASKED_CONFIG = CONFIG.replace('aggregators = ["north"]', 'privacy = "masked"')
+NEUTRALS = ["notary", "registry", "university"]
 
 
-def found_consortium(root, base_port):
+def found_consortium(root, base_port, inspectors=()):
     shared, model = root / "shared", ("--model", SMALL_MODEL)
     shared.mkdir()
 
@@ -30,10 +32,13 @@ def found_consortium(root, base_port):
         options = ("--host", "127.0.0.1", "--base-port", base_port + 3 * index, "--storage-nodes", 1)
         run_step(name, "member", "--name", name, "--region", f"region-{name}", *options)
     run_step("audit", "auditor", "--name", "audit")
+    for port, name in enumerate(inspectors, base_port + 3 * len(MEMBERS)):
+        run_step(name, "inspector", "--name", name, "--host", "127.0.0.1", "--port", port)
     public_files = [
-        shutil.copy(root / name / "home/public.json", shared / f"{name}.json") for name in [*MEMBERS, "audit"]
+        shutil.copy(root / name / "home/public.json", shared / f"{name}.json")
+        for name in [*MEMBERS, "audit", *inspectors]
     ]
-    (shared / "consortium.toml").write_text(CONFIG)
+    (shared / "consortium.toml").write_text(MASKED_CONFIG if inspectors else CONFIG)
     run_cli(
         "found",
         "draft",
@@ -54,23 +59,28 @@ def found_consortium(root, base_port):
     run_cli("found", "merge", "proposal", *approvals, "--output", "genesis.json", cwd=shared)
     for name in MEMBERS:
         run_step(name, "install", shared / "genesis.json", *model, "--data-directory", "validator")
-    assert run_step("audit", "install", shared / "genesis.json")["consortium_id"] == consortium_id
+    for name in ("audit", *inspectors):
+        assert run_step(name, "install", shared / "genesis.json")["consortium_id"] == consortium_id
     return shared
 
 
-def test_consortium_from_separate_homes_runs_a_round(tmp_path):
+@pytest.mark.parametrize("inspectors", [[], NEUTRALS])
+def test_consortium_from_separate_homes_runs_a_round(tmp_path, inspectors):
     with ExitStack() as stack:
-        shared = found_consortium(tmp_path, stack.enter_context(reserve_ports(12)))
+        shared = found_consortium(tmp_path, stack.enter_context(reserve_ports(15)), inspectors)
+        summary = run_cli("found", "show", shared / "genesis.json", "--json").json
+        assert summary["update_readers"] == ([] if inspectors else ["north", "audit"])
         exchanged = b"".join(path.read_bytes() for path in shared.iterdir())
         secrets = [bytes.fromhex(path.read_text()) for path in tmp_path.glob("*/home/keys/*")]
-        assert len(secrets) == 4 * 8 + 3
+        assert len(secrets) == 4 * 8 + 3 + 3 * len(inspectors)
         assert not any(
             secret.hex().encode() in exchanged or base64.b64encode(secret) in exchanged for secret in secrets
         )
 
         servers = []
         for name, role in [
-            ("north", "aggregator"),
+            *((name, "aggregator") for name in summary["aggregators"]),
+            *((name, "inspector") for name in inspectors),
             *((name, role) for name in MEMBERS for role in ("validator", "storage-0")),
         ]:
             command = [
@@ -102,10 +112,11 @@ def test_consortium_from_separate_homes_runs_a_round(tmp_path):
             "south": 3,
             "west": 4,
         }
+        assert manifest["privacy"] == ("masked" if inspectors else "plaintext")
         run_as("audit", "audit", "export", "--round", 1, "--output", shared / "bundle")
         for server in servers:
             server.terminate()
-        assert [server.wait(60) for server in servers] == [0] * 9
+        assert [server.wait(60) for server in servers] == [0] * (15 if inspectors else 9)
     report = run_cli("audit", "verify", "bundle", "--genesis", "genesis.json", "--json", cwd=shared).json
     assert (report["fingerprint"], report["matches"]) == (manifest["fingerprint"], True)
 
@@ -136,3 +147,35 @@ def test_draft_states_the_machines_readers_tolerance_and_burst_time(tmp_path):
         f"at least {expected:.1f} s",
     ):
         assert phrase in text
+
+
+def test_one_address_for_two_servers_creates_no_home(tmp_path):
+    options = ("--home", tmp_path / "north", "--host", "a.example")
+    member = ("found", "member", *options, "--name", "north", "--region", "eu")
+    result = run_cli(*member, "--address", "storage-1=A.example:7400", expected_status=2)
+    assert "validator and storage-1 have the same address" in result.stderr and not list(tmp_path.iterdir())
+    run_cli(*member)
+    result = run_cli("found", "inspector", *options, "--port", 7401, expected_status=2)
+    assert "north-aggregator and inspector have the same address" in result.stderr
+
+
+def test_member_approves_only_its_own_inspector(tmp_path):
+    """The drafter has swapped in the inspector of another home with the same name."""
+    model = ("--model", SMALL_MODEL)
+    for name in (*MEMBERS, "impostor"):
+        options = ("--name", name.replace("impostor", "north"), "--region", name, "--host", f"{name}.example")
+        run_cli("found", "member", "--home", tmp_path / name, *options)
+    run_cli("found", "auditor", "--home", tmp_path / "audit", "--name", "audit")
+    config = MASKED_CONFIG.replace("[storage]", "accept_reading_inspectors = true\n[storage]")
+    (tmp_path / "consortium.toml").write_text(config)
+    for name, expected_status in (("north", 0), ("impostor", 1)):
+        run_cli("found", "inspector", "--home", tmp_path / name, "--host", "north.example")
+        files = [f"{item}/public.json" for item in (*MEMBERS, "audit")] + [f"{name}/public-inspector.json"]
+        draft = ("draft", *files, "--config", "consortium.toml", *model, "--output", "draft")
+        result = run_cli("found", *draft, cwd=tmp_path)
+        assert "RISK: north can read every masked update" in result.stderr
+        assert "Update readers: north alone" in result.stdout
+        run_cli("found", "keys", "draft", "--home", "audit", "--output", "proposal", cwd=tmp_path)
+        approval = ("approve", "proposal", "--home", "north", *model, "--output", "approval")
+        result = run_cli("found", *approval, cwd=tmp_path, expected_status=expected_status)
+    assert "the inspector of north in the genesis differs" in result.stderr

@@ -33,6 +33,7 @@ CHANGED_TEXTS = {
         r'\g<0>, "if the task has finished, this only becomes its final model"'
     ),
     'min_weight_share = [0-9.]+(?=")': r"\g<0>, privacy = plaintext",
+    "read every past and future update": "read all past and future plaintext updates",
 }
 
 

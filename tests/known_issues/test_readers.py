@@ -172,11 +172,15 @@ def add_reader(scenario, approver_indexes):
     return False
 
 
+@pytest.mark.parametrize("prepare_case", [prepare_suspension, prepare_role_change, prepare_key_change])
+def test_validators_alone_cannot_add_a_reader_by_changing_trainers(prepare_case):
+    scenario, changes, approver_indexes = prepare_case()
+    scenario.commit_changes(*changes)
+    assert scenario.state.proposals or not add_reader(scenario, approver_indexes)
+
+
 @known_issue
-@pytest.mark.parametrize(
-    "prepare_case",
-    [prepare_removal, prepare_suspension, prepare_role_change, prepare_key_change, prepare_finished_task],
-)
+@pytest.mark.parametrize("prepare_case", [prepare_removal, prepare_finished_task])
 def test_validators_alone_cannot_add_a_reader_of_removed_trainers_updates(prepare_case):
     """Each of `approver_indexes` is a validator that has passed `changes`, or has had its key replaced."""
     scenario, changes, approver_indexes = prepare_case()

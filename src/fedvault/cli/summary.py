@@ -8,10 +8,13 @@ from fedvault.adapters.payload import PayloadLayout
 from fedvault.cli.output import format_bytes, format_table, print_progress
 from fedvault.formats.config import Config
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.governance import InspectorAccess
 from fedvault.formats.plans import format_plan
+from fedvault.formats.thresholds import compute_majority
 from fedvault.founding.planning import Tolerances, compute_tolerances
 from fedvault.founding.transfer_times import predict_burst_seconds
-from fedvault.ledger.former_readers import list_reading_members
+from fedvault.governance.descriptions import describe_update_readers, list_update_readers
+from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.ledger.risks import compute_exposure, describe_risk
 
 
@@ -31,12 +34,18 @@ def _describe_weight_share(config: Config) -> str:
     return f"{text}, which always needs {', '.join(needed)}" if needed else text
 
 
-def _describe_readers(config: Config) -> str:
-    if config.update_readers == "members":
-        return "the aggregators and auditors, and every trainer"
-    if config.members_aggregate:
-        return "the auditors, and every present and future trainer that runs servers, as an aggregator"
-    return "the aggregators and auditors"
+def _describe_privacy(config: Config) -> str:
+    if not config.is_masked:
+        return "plaintext"
+    bound = f"; initial_bound={config.rounds.initial_bound:g}" if config.rounds.initial_bound else ""
+    return f"masked; {config.rounds.replayer or 'nobody'} replays every round{bound}"
+
+
+def _describe_inspectors(config: Config) -> str:
+    names = [f"{name} at {item.endpoint.address}" for name, item in config.active_inspectors.items()]
+    return (
+        f"{compute_majority(len(names))} of {', '.join(names)} approve a masked update" if names else "none"
+    )
 
 
 def _format_genesis(genesis: Genesis, tolerances: Tolerances, burst_seconds: float) -> Iterator[str]:
@@ -73,7 +82,9 @@ def _format_genesis(genesis: Genesis, tolerances: Tolerances, burst_seconds: flo
         f"{format_bytes(genesis.update_length)}",
         "Auditors": ", ".join(auditor.name for auditor in config.auditors),
         "Aggregators": _describe_aggregators(config),
-        "Update readers": _describe_readers(config),
+        "Privacy": _describe_privacy(config),
+        "Inspectors": _describe_inspectors(config),
+        "Update readers": describe_update_readers(config),
         "Models reveal": f"the update of {', '.join(compute_exposure(config).members) or 'no member'}",
         "Rounds": f"{config.rule} of at least {rounds.min_updates} updates"
         f"{_describe_weight_share(config)}; deadline "
@@ -109,8 +120,11 @@ def summarize_genesis(genesis: Genesis) -> tuple[dict[str, object], Iterator[str
     exposure = compute_exposure(config)
     if exposure.members:
         print_progress(f"RISK: {describe_risk(exposure)}")
+    for name in map_reading_inspectors(config):
+        print_progress(f"RISK: {describe_risk(InspectorAccess(config.task.name, name))}")
     model_bytes = PayloadLayout(genesis.spec, "float32").length
-    burst_seconds = predict_burst_seconds(config, genesis.update_length, model_bytes)
+    update_bytes = genesis.masked_shape.length if config.is_masked else genesis.update_length
+    burst_seconds = predict_burst_seconds(config, update_bytes, model_bytes)
     result: dict[str, object] = {
         "name": genesis.name,
         "consortium_id": genesis.consortium_id.hex() if config.group_keys else None,
@@ -119,7 +133,9 @@ def summarize_genesis(genesis: Genesis) -> tuple[dict[str, object], Iterator[str
         "roles": {member.name: config.list_roles(member) for member in config.members},
         "auditors": [auditor.name for auditor in config.auditors],
         "aggregators": config.aggregators,
-        "update_readers": [*sorted(list_reading_members(config)), *(item.name for item in config.auditors)],
+        "update_readers": list_update_readers(config),
+        "privacy": config.rounds.privacy,
+        "inspectors": list(config.active_inspectors),
         "predicted_burst_seconds": round(burst_seconds, 3),
         "data_shards": config.storage.code.data_shards,
         "parity_shards": config.storage.code.parity_shards,

@@ -48,6 +48,7 @@ from fedvault.home.identity import (
     read_public_file,
 )
 from fedvault.ledger.config_rules import check_config, check_unique
+from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.ledger.risks import (
     MIN_PRIVATE_INPUT_COUNT,
@@ -126,12 +127,6 @@ def _build_inspectors(
             f"aggregation.inspectors is {list(settings.inspectors)}, expected the names of the inspectors' "
             f"public files, {names}"
         )
-    hosted_names = [item.name for item in registered if not item.is_neutral]
-    if hosted_names and not settings.accept_reading_inspectors:
-        raise InvalidInputError(
-            f"{', '.join(hosted_names)} would inspect and also read models, and so read every masked update; "
-            "neutral inspectors prevent that, and aggregation.accept_reading_inspectors = true accepts it"
-        )
     inspectors = (replace(item, state="active", sequence=0) for item in registered)
     return tuple(sorted(inspectors, key=lambda item: item.name))
 
@@ -185,6 +180,11 @@ def assemble_draft(
     inspectors = [item for item in organizations if isinstance(item, Inspector)]
     config = config.replace_tasks(inspectors=_build_inspectors(aggregation, inspectors))
     check_config(config)
+    if (names := map_reading_inspectors(config)) and not aggregation.accept_reading_inspectors:
+        raise InvalidInputError(
+            f"{', '.join(names)} would inspect and also read models, and so read every masked update; "
+            "neutral inspectors prevent that, and aggregation.accept_reading_inspectors = true accepts it"
+        )
     # A smaller min_updates is an explicit choice, whose consequence the summary states to every signer.
     exposure = compute_exposure(config, max(config.rounds.min_updates, MIN_PRIVATE_INPUT_COUNT))
     if exposure.members and not aggregation.accept_exposed_updates:

@@ -194,7 +194,8 @@ def compute_tolerances(genesis: Genesis) -> Tolerances:
     config, storage = genesis.config, genesis.config.storage
     parity = storage.code.parity_shards
     blobs_per_year = (len(config.trainers) + 1) * SECONDS_PER_YEAR / config.rounds.deadline_seconds
-    shard_bytes = math.ceil(genesis.update_length / storage.code.data_shards)
+    update_bytes = genesis.masked_shape.length if config.is_masked else genesis.update_length
+    shard_bytes = math.ceil(update_bytes / storage.code.data_shards)
     return Tolerances(
         validator_failures=compute_fault_limit(len(config.validators)),
         aggregator_failures=len(config.aggregators) - config.aggregator_threshold,

@@ -1,12 +1,18 @@
 """The config as people read it."""
 
+from collections.abc import Sequence
 from typing import Any
 
 from msgspec.structs import asdict
 
+from fedvault.errors import FedvaultError
 from fedvault.formats.config import GROUPS, Config
+from fedvault.formats.governance import Change
 from fedvault.governance.plan_drafts import PRIVACY_NAMES
 from fedvault.ledger.descriptions import flatten_parameters
+from fedvault.ledger.former_readers import list_reading_members
+from fedvault.ledger.governance_changes import apply_changes
+from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.remote.ledger_client import Head
 
 
@@ -15,6 +21,49 @@ def get_parameters(config: Config) -> dict[str, Any]:
     values["min_weight_share"] = config.rounds.min_weight_share
     values |= {name: value for name in PRIVACY_NAMES if (value := getattr(config.rounds, name)) is not None}
     return values | {f"plan.{name}": value for name, value in config.task.plan}
+
+
+def list_update_readers(config: Config) -> list[str]:
+    """Return the organizations that can read each update of the task's next round without any help."""
+    if config.is_masked:
+        return [name for name in map_reading_inspectors(config) if name in config.active_inspectors]
+    return [*sorted(list_reading_members(config)), *(a.name for a in config.auditors if a.state == "active")]
+
+
+def map_changed_readers(config: Config, changes: Sequence[Change]) -> dict[str, list[str]]:
+    """Return `list_update_readers` after `changes`, for each task that they create or give other readers."""
+    try:
+        result = apply_changes(config, config, changes)
+    except FedvaultError:
+        return {}
+    before, after = (
+        {task.task.name: list_update_readers(task) for task in item.list_tasks()} for item in (config, result)
+    )
+    return {task: names for task, names in after.items() if names != before.get(task)}
+
+
+def describe_update_readers(config: Config) -> str:
+    if config.is_masked:
+        names = ", ".join(list_update_readers(config)) or "nobody"
+        return f"{names} alone; any inspector together with any trainer, aggregator or auditor"
+    if config.update_readers == "members":
+        return "the aggregators and auditors, and every trainer"
+    if config.members_aggregate:
+        return "the auditors, and every present and future trainer that runs servers, as an aggregator"
+    return "the aggregators and auditors"
+
+
+def describe_inspectors(config: Config) -> list[dict[str, object]]:
+    return [
+        {
+            "name": item.name,
+            "state": item.state,
+            "is_neutral": item.is_neutral,
+            "address": item.endpoint.address,
+            "public_key": item.endpoint.public_key.hex(),
+        }
+        for item in config.tasks.inspectors
+    ]
 
 
 def describe_consortium(head: Head) -> dict[str, Any]:
@@ -46,6 +95,8 @@ def describe_consortium(head: Head) -> dict[str, Any]:
             for member in config.members
         ],
         "auditors": [{"name": auditor.name, "state": auditor.state} for auditor in config.auditors],
+        "inspectors": describe_inspectors(config),
+        "update_readers": list_update_readers(config),
         "group_keys": [
             {"group": key.group, "generation": key.generation, "needs_rotation": key.needs_rotation}
             for key in map(config.get_group_key, GROUPS)

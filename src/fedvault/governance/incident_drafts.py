@@ -8,6 +8,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.requests import BlobQuery, FingerprintQuery
 from fedvault.formats.round_ids import describe_task
+from fedvault.formats.round_records import UpdateRecord
 from fedvault.formats.state import BlobEntry, FingerprintEntry, State
 from fedvault.ledger.audits import list_open_disputes
 from fedvault.ledger.config_rules import check_name
@@ -15,21 +16,36 @@ from fedvault.remote.blob_lookup import check_stored, locate_blob
 from fedvault.remote.ledger_client import LedgerClient
 
 
+async def _fetch_adapter_fingerprint(ledger: LedgerClient, entry: BlobEntry) -> bytes:
+    record = (await ledger.get_record(entry.ledger_index)).record
+    return (
+        record.signed.statement.adapter_fingerprint if isinstance(record, UpdateRecord) else entry.fingerprint
+    )
+
+
 async def _draft_blob_erasures(
     ledger: LedgerClient, round_number: int, member: str
 ) -> list[formats.EraseUpdate]:
-    """Return a change for each blob of the update, which any round on the same parent may certify again."""
+    """Return a change for each blob of the update, which any round on the same parent may certify again.
+
+    Under other masks, a copy has another fingerprint. The ledger takes the changes of those latest first.
+    """
     check_name(member, "the member of an erased update")
     head, named = await locate_blob(ledger, round_number, member)
-    query = FingerprintQuery(member, named.fingerprint)
+    adapter_fingerprint = await _fetch_adapter_fingerprint(ledger, named)
+    query = FingerprintQuery(member, adapter_fingerprint)
     latest: FingerprintEntry = await ledger.run_query(query, FingerprintEntry, head)
     head, changes = await ledger.read_barrier(), []
     parent = (await get_round_state(ledger, head, round_number)).parent
     for number in range(parent.round_number + 1 if parent else 0, latest.round_number + 1):
         entry = await ledger.run_query(BlobQuery(ledger.get_round_id(number), member), BlobEntry | None, head)
-        if entry and entry.fingerprint == named.fingerprint and not entry.is_erased:
+        if (
+            entry
+            and not entry.is_erased
+            and await _fetch_adapter_fingerprint(ledger, entry) == adapter_fingerprint
+        ):
             changes.append(formats.EraseUpdate(entry.blob, entry.fingerprint))
-    return changes
+    return changes[::-1] if len({item.fingerprint for item in changes}) > 1 else changes
 
 
 async def draft_erasures(

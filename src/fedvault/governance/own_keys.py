@@ -30,7 +30,7 @@ from fedvault.ledger.governance_changes import (
     Organization,
     get_endpoints,
     get_organization,
-    get_public_keys,
+    map_registered_keys,
 )
 from fedvault.ledger.governance_checks import prove_possession
 from fedvault.shards.keys import KEY_BYTES
@@ -149,7 +149,7 @@ async def list_keys(session: Session) -> list[KeyStatus]:
     config, home = (await session.ledger.read_barrier()).config, session.home
     return [
         KeyStatus(name, None if key is None else key.hex(), _has_secret(home, name, key))
-        for name, key in get_public_keys(get_organization(config, home.name)).items()
+        for name, key in map_registered_keys(config, home.name).items()
     ]
 
 
@@ -159,7 +159,7 @@ async def rotate_keys(session: Session, public_keys: Mapping[str, NewKey | None]
     For None, the new secret is created in this home. A public key comes from `create_key` on another machine.
     """
     home, entry = session.home, await _read_own_entry(session)
-    known = get_public_keys(entry)
+    known = map_registered_keys(session.ledger.head.config, home.name)
     for key_name, public_key in public_keys.items():
         if key_name not in (names := list(known | {MONITOR_KEY_NAME: None})):
             raise InvalidInputError(f"{home.name!r} has no key {key_name!r}, expected one of {names}")
@@ -187,7 +187,7 @@ async def disable_submit_key(session: Session) -> int | None:
     """Return the ledger index of the edit, or None if the key was already disabled."""
     entry = await _read_own_entry(session)
     if not isinstance(entry, Member):
-        raise InvalidInputError(f"{entry.name!r} is an auditor, and only a member has a submit key")
+        raise InvalidInputError(f"{entry.name!r} is no member, and only a member has a submit key")
     return None if entry.submit_key is None else await submit_edits(session, entry, DISABLE_SUBMIT_KEY)
 
 
@@ -207,7 +207,7 @@ async def add_storage_node(
     check_server_address(address)
     entry = await _read_own_entry(session)
     if not isinstance(entry, Member):
-        raise InvalidInputError(f"{entry.name!r} is an auditor, and only a member has storage nodes")
+        raise InvalidInputError(f"{entry.name!r} is no member, and only a member has storage nodes")
     entry.check_role("storage")
     index = len(entry.storage_nodes) if index is None else index
     key_name = f"storage-{index}"
@@ -225,7 +225,7 @@ async def register_validator(session: Session, address: str) -> int:
     check_server_address(address)
     entry = await _read_own_entry(session)
     if not isinstance(entry, Member) or entry.validator:
-        raise InvalidInputError(f"{entry.name!r} is an auditor or has already registered a validator")
+        raise InvalidInputError(f"{entry.name!r} is no member, or has already registered a validator")
     public_key, proof = create_key(session.home, "validator")
     edit = formats.RegisterValidator(Endpoint(address, public_key), proof)
     mark_validator_key_unused(session.home, public_key)
@@ -239,7 +239,7 @@ async def register_aggregator(session: Session, address: str) -> int:
     check_server_address(address)
     entry = await _read_own_entry(session)
     if not isinstance(entry, Member) or entry.aggregator:
-        raise InvalidInputError(f"{entry.name!r} is an auditor or has already registered an aggregator")
+        raise InvalidInputError(f"{entry.name!r} is no member, or has already registered an aggregator")
     keys = {name: create_key(session.home, name) for name in ("aggregator", AGGREGATOR_DECRYPTION_KEY_NAME)}
     public_key, proof = keys["aggregator"]
     aggregator = Aggregator(Endpoint(address, public_key), keys[AGGREGATOR_DECRYPTION_KEY_NAME].public_key)

@@ -2,8 +2,8 @@
 
 import math
 import secrets
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Literal
 
 import msgspec
@@ -19,6 +19,7 @@ from fedvault.formats.records import Record
 from fedvault.formats.requests import ProposalQuery
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.governance.consequences import add_accepted_risks
+from fedvault.governance.descriptions import map_changed_readers
 from fedvault.governance.initial_models import upload_initial_model
 from fedvault.governance.key_history import list_withheld_tasks
 from fedvault.governance.own_keys import load_admin_key
@@ -56,7 +57,8 @@ class ProposalStatus:
 
     `due_groups` are the group keys that await rotation, once the proposal is executed.
     `withheld_tasks` are the finished tasks that an open proposal leaves closed to an auditor that it admits.
-    `conflict` says why an open proposal is outdated.
+    `conflict` says why an open proposal is outdated. `update_readers` has the organizations that can read
+    updates after an open proposal, for each task in which they change.
     """
 
     number: int
@@ -67,6 +69,7 @@ class ProposalStatus:
     due_groups: tuple[str, ...] = ()
     withheld_tasks: Sequence[str] = ()
     conflict: str | None = None
+    update_readers: Mapping[str, list[str]] = field(default_factory=dict)
 
     @property
     def approvers(self) -> list[str]:
@@ -94,6 +97,7 @@ class ProposalStatus:
                 task: tally._asdict() for task, tally in self.approvals.participants.items()
             },
             "withheld_tasks": list(self.withheld_tasks),
+            "update_readers": self.update_readers,
             "conflict": self.conflict,
             "executed_index": self.executed_index,
         }
@@ -113,7 +117,7 @@ def add_threshold_changes(config: Config, changes: Sequence[formats.Change]) -> 
     parameters = replace(formats.SetParameters(), **values)
     for change in changes:
         if isinstance(change, formats.SetParameters):
-            overridden = [field for field in change.__struct_fields__ if getattr(change, field) is not None]
+            overridden = [name for name in change.__struct_fields__ if getattr(change, name) is not None]
             parameters = replace(parameters, **dict.fromkeys(overridden))
     changes = [*changes] if parameters == formats.SetParameters() else [parameters, *changes]
     return changes + [
@@ -135,7 +139,13 @@ async def _get_status(ledger: LedgerClient, head: Head, number: int) -> Proposal
             withheld_tasks = await list_withheld_tasks(ledger, head, proposal.changes)
             conflict = await ledger.run_query(formats.ConflictQuery(number), str | None, head)
             return ProposalStatus(
-                number, proposal, "open", approvals, withheld_tasks=withheld_tasks, conflict=conflict
+                number,
+                proposal,
+                "open",
+                approvals,
+                withheld_tasks=withheld_tasks,
+                conflict=conflict,
+                update_readers=map_changed_readers(head.config, proposal.changes),
             )
     index = await ledger.run_query(ProposalQuery(proposal.compute_digest()), int | None, head)
     if index is None:

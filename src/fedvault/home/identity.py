@@ -1,7 +1,7 @@
 """An organization's home and keys, and the public file that it gives to the others."""
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal
@@ -32,7 +32,7 @@ from fedvault.home.directory import (
     write_json_file,
 )
 from fedvault.home.unused_validator_key import mark_validator_key_unused
-from fedvault.ledger.config_rules import check_name
+from fedvault.ledger.config_rules import check_name, check_unique, list_endpoints
 from fedvault.ledger.governance_changes import INSPECTOR_KEY_NAME, get_public_keys
 from fedvault.runtime.files import populate_directory
 
@@ -103,6 +103,14 @@ def write_public_file(home: Home, organization: Organization) -> None:
     write_json_file(home.directory / get_public_file_name(organization), public_file)
 
 
+def _check_addresses(servers: Mapping[str, str | None]) -> None:
+    """`servers` has one organization's addresses by process, and None for a server that it does not run."""
+    addresses = {process: address for process, address in servers.items() if address is not None}
+    for address in addresses.values():
+        check_server_address(address)
+    check_unique("address", ((process, address.lower()) for process, address in addresses.items()))
+
+
 def create_member_home(
     directory: Path,
     name: str,
@@ -123,9 +131,10 @@ def create_member_home(
         raise InvalidInputError(
             f"the region of {name} is {region!r}, expected 1 to {MAX_REGION_LENGTH} printable characters"
         )
-    for address in (validator_address, aggregator_address, *storage_addresses, *other_aggregator_addresses):
-        if address is not None:
-            check_server_address(address)
+    servers = {"validator": validator_address, "aggregator": aggregator_address}
+    servers |= {f"storage-{index}": address for index, address in enumerate(storage_addresses)}
+    servers |= {f"aggregator-{index}": address for index, address in enumerate(other_aggregator_addresses, 1)}
+    _check_addresses(servers)
     with _stage_home(directory, HomeIdentity(1, name, "member")) as home:
 
         def create_endpoint(key_name: str, address: str) -> Endpoint:
@@ -190,9 +199,12 @@ def create_inspector_home(
 
 def create_hosted_inspector(home: Home, address: str) -> Inspector:
     """Add an inspector's key and INSPECTOR_FILE_NAME to the home of a member or an auditor."""
-    check_server_address(address)
     if home.identity.kind == "inspector":
         raise InvalidInputError(f"{home.directory} is already the home of the inspector {home.name}")
+    path = home.directory / PUBLIC_FILE_NAME
+    owner = read_public_file(path) if path.exists() else None
+    endpoints = list_endpoints(owner) if isinstance(owner, Member) else ()
+    _check_addresses({**{name: item.address for name, item in endpoints}, INSPECTOR_KEY_NAME: address})
     if home.get_key_path(INSPECTOR_KEY_NAME).exists():
         public_key = home.list_public_keys(INSPECTOR_KEY_NAME)[-1]
     else:

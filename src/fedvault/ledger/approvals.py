@@ -16,7 +16,7 @@ from fedvault.formats.config import Config
 from fedvault.formats.governance import ApproveAuditors, Change, Exposure, Investigate
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.ledger.former_readers import list_reading_members
-from fedvault.ledger.governance_changes import apply_changes, map_registered_keys
+from fedvault.ledger.governance_changes import apply_changes, list_rekeyed_organizations
 from fedvault.ledger.readers import list_readers
 from fedvault.ledger.v3 import approvals as version_3
 
@@ -64,42 +64,42 @@ def _reinstate_trainers(config: Config) -> Config:
     return replace(config, aggregators=config.aggregator_candidates) if config.members_aggregate else config
 
 
-def _list_key_grants(config: Config, names: Iterable[str]) -> set[object]:
-    """Servers grant some rights to any key of an organization, and its admin key can replace the others."""
-    return {(name, *item) for name in names for item in map_registered_keys(config, name).items() if item[1]}
+def _list_grants(config: Config) -> set[object]:
+    """Return the names of the organizations that read or inspect the task, and what lets them read more.
 
-
-def _list_reader_grants(config: Config) -> set[object]:
-    """Return what lets a party read or unmask the task's updates. A suspended auditor can be reinstated."""
-    auditors = (item.name for item in config.auditors if item.state != "removed")
-    names = {*list_reading_members(config), *auditors}
-    grants: set[object] = {*list_readers(config, "updates"), config.rounds.privacy}
+    A suspended auditor counts, because a reinstatement does not show its keys.
+    """
+    grants: set[object] = {
+        *list_reading_members(config),
+        *list_readers(config, "updates"),
+        ("privacy", config.rounds.privacy),
+    }
+    grants.update(item.name for item in config.auditors if item.state != "removed")
     if config.task.state != "finished" and config.active_inspectors:
         # These also count in a plaintext task, because a proposal to mask it does not show them.
-        names.update(config.active_inspectors)
-        grants.add(frozenset(config.active_inspectors))
+        grants.update(config.active_inspectors, [frozenset(config.active_inspectors)])
     if config.task.state != "finished" and config.is_masked:
         # These values determine how much of an update the sum reveals.
         grants.add(("initial_bound", config.rounds.initial_bound))
         grants.update(("weight", name, config.weights[name]) for name in config.trainers)
-    return grants | _list_key_grants(config, names)
+    return grants
 
 
-def _is_access_widened(before: Config, after: Config) -> bool:
+def _is_access_widened(before: Config, after: Config, rekeyed: set[str]) -> bool:
+    """`rekeyed` has the organizations with a new key. Servers grant some rights to any of their keys."""
     is_masked = after.is_masked and after.task.state != "finished"
     has_smaller_sums = is_masked and after.rounds.min_updates < before.rounds.min_updates
-    return has_smaller_sums or not _list_reader_grants(after) <= _list_reader_grants(before)
+    return has_smaller_sums or not _list_grants(after) <= _list_grants(before) - rekeyed
 
 
-def _is_trainer_changed(before: Config, after: Config) -> bool:
+def _is_trainer_changed(before: Config, after: Config, rekeyed: set[str]) -> bool:
     """A removal is exempt, so that trainers that are down or hostile cannot block a task for ever.
 
     In a masked task, `min_updates` participants always remain, and only they can lower that number.
     """
     leavers = (after.members_by_name[name] for name in before.trainers.keys() - after.trainers.keys())
-    return any(item.state != "removed" for item in leavers) or not (
-        _list_key_grants(after, after.trainers) <= _list_key_grants(before, before.trainers)
-    )
+    has_new_trainer = not after.trainers.keys() <= before.trainers.keys() - rekeyed
+    return has_new_trainer or any(item.state != "removed" for item in leavers)
 
 
 def _compute_two_thirds(names: Collection[str]) -> tuple[Collection[str], int]:
@@ -125,14 +125,14 @@ def _iterate_electorates(
     exposed_tasks = {change.task for change in changes if isinstance(change, Exposure)}
     if result is config and not exposed_tasks:
         return
-    previous = _reinstate_trainers(config)
+    previous, rekeyed = _reinstate_trainers(config), list_rekeyed_organizations(config, result)
     for after in _reinstate_trainers(result).list_tasks():
         task, is_new = after.task.name, after.task.name not in config.task_names
         before = previous.for_task(DEFAULT_TASK if is_new else task)
-        if task in exposed_tasks or _is_access_widened(before, after):
+        if task in exposed_tasks or _is_access_widened(before, after, rekeyed):
             # A participant that the proposal admits cannot approve it.
             yield task, _compute_two_thirds(remaining.intersection((after if is_new else before).trainers))
-        elif not is_new and _is_trainer_changed(before, after):
+        elif not is_new and _is_trainer_changed(before, after, rekeyed):
             # Of two trainers, one that has lost its admin key could otherwise never get another.
             is_pair = len(before.trainers) == 2 and before.trainers.keys() >= after.trainers.keys()
             yield task, (before.trainers, 1) if is_pair else _compute_two_thirds(before.trainers)
@@ -155,11 +155,15 @@ def count_approvals(config: Config, changes: Sequence[Change], approvers: Sequen
     return Approvals(_create_tally(approvers, config.voters, config.governance_threshold), participants)
 
 
-def _list_task_readers(config: Config) -> tuple[set[str], ...]:
-    """Return the organizations that read the task's updates, its trainers, and its inspectors."""
+def _list_task_inspectors(config: Config, task: str) -> set[str]:
+    is_masked = task in config.task_names and config.for_task(task).is_masked
+    return set(config.active_inspectors if is_masked else ())
+
+
+def _list_task_readers(config: Config) -> tuple[set[str], set[str]]:
+    """Return the organizations that read the task's updates, and its trainers, which read its models."""
     auditors = {item.name for item in config.auditors if item.state == "active"}
-    inspectors = set(config.active_inspectors if config.is_masked else ())
-    return list_reading_members(config) | auditors, set(config.trainers), inspectors
+    return list_reading_members(config) | auditors, set(config.trainers)
 
 
 def list_named_readers(config: Config, changes: Sequence[Change]) -> list[str]:
@@ -183,4 +187,6 @@ def list_named_readers(config: Config, changes: Sequence[Change]) -> list[str]:
                 before.for_task(name if name in config.task_names else DEFAULT_TASK)
             )
             names.update(*map(set.difference, _list_task_readers(after.for_task(name)), previous))
+    for name in tasks.keys() & result.task_names:
+        names.update(_list_task_inspectors(result, name) - _list_task_inspectors(config, name))
     return sorted(names.intersection(item.name for item in config.organizations))

@@ -240,6 +240,9 @@ def _check_inspectors(config: Config) -> None:
         else:
             is_hosted = item.name in hosts and (item.state == "removed" or hosts[item.name] != "removed")
             is_valid = is_hosted and item.client_key is None and item.monitor_key is None
+            if item.state == "active" and (member := config.members_by_name.get(item.name)):
+                own_address = item.process_name, item.endpoint.address.lower()
+                check_unique("address", [*_list_used_addresses(member), own_address])
         expected = "a member, an auditor, or a neutral organization with an admin key and a client key"
         _require(is_valid, f"an entry of {key}", item.name, expected)
 

@@ -71,6 +71,12 @@ def format_key_name(key_name: str, organization: str) -> str:
     return _format_value_name(f"{key_name} key", organization)
 
 
+def list_value_names(organization: Organization) -> list[str]:
+    return [
+        _format_value_name(name, organization.name) for name, _ in _iterate_organization_values(organization)
+    ]
+
+
 def _map_values(config: Config) -> dict[str, object]:
     storage = asdict(config.storage)
     values = asdict(storage.pop("code")) | storage | {"the setting aggregators": config.members_aggregate}

@@ -96,6 +96,20 @@ def list_added_keys(previous: Organization, organization: Organization) -> set[s
     }
 
 
+def list_rekeyed_organizations(previous: Config, config: Config) -> set[str]:
+    """Return the organizations of `previous` that have a new key in `config`, or whose inspector has one.
+
+    The key of a newly appointed inspector does not count, because its proposal shows it.
+    """
+    earlier = {(type(item), item.name): item for item in previous.key_owners}
+    return {
+        item.name
+        for item in config.key_owners
+        if (before := earlier.get((type(item), item.name), item)) is not item
+        and list_added_keys(before, item)
+    }
+
+
 def _edit_endpoint(member: Organization, process: str, **fields: object) -> Organization:
     endpoints = get_endpoints(member)
     if isinstance(member, Auditor) or process not in endpoints:

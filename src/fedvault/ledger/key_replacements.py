@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from fedvault.formats.config import Config
 from fedvault.formats.governance import KeyReplacement
-from fedvault.ledger.governance_changes import INSPECTOR_KEY_NAME, map_registered_keys
+from fedvault.ledger.governance_changes import list_rekeyed_organizations
 from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import Transition
 
@@ -15,13 +15,8 @@ def _format_subject(name: str) -> str:
 
 def record_key_replacements(transition: Transition, previous: Config) -> None:
     """An organization's own edits keep its row, because whoever got the admin key can sign them."""
-    for item in previous.organizations:
-        before, after = (map_registered_keys(config, item.name) for config in (previous, transition.config))
-        if item.name not in previous.active_inspectors:
-            # The proposal that appoints an inspector shows its key.
-            before[INSPECTOR_KEY_NAME] = after.get(INSPECTOR_KEY_NAME)
-        if any(key and key != before.get(key_name) for key_name, key in after.items()):
-            transition.put_unique(0, _format_subject(item.name))
+    for name in sorted(list_rekeyed_organizations(previous, transition.config)):
+        transition.put_unique(0, _format_subject(name))
 
 
 def list_key_replacements(tables: Tables, names: Iterable[str]) -> list[KeyReplacement]:

@@ -20,6 +20,7 @@ from fedvault.ledger.executions import (
     format_threshold_name,
     iterate_executions,
     list_changed_values,
+    list_value_names,
     map_task_settings,
     read_upgrade_index,
 )
@@ -92,6 +93,9 @@ def _iterate_config_conflicts(
     result = apply_changes(config, transition.round_config, changes)
     names = set(list_changed_values(config, result)).difference(_iterate_fitting_thresholds(config, result))
     names.update(_iterate_new_reader_keys(config, result))
+    if any(task.is_masked and task.task.name not in config.task_names for task in result.list_tasks()):
+        # The participants of a task approve no change of the inspectors before the task exists.
+        names.update(name for item in config.tasks.inspectors for name in list_value_names(item))
     for entry in executions:
         yield from (Conflict(name, entry.ledger_index) for name in entry.names if name in names)
     for name in _iterate_copied_values(drafted, config, result):

@@ -37,7 +37,7 @@ def test_masked_defaults(tmp_path, member_count, inspector_count, min_updates):
 def test_member_and_auditor_inspect_only_with_an_accepted_risk(tmp_path):
     names = ["member-01", "auditor-0", "neutral"]
     with pytest.raises(
-        InvalidInputError, match=r"member-01, auditor-0 would inspect.*accept_reading_inspectors"
+        InvalidInputError, match=r"auditor-0, member-01 would inspect.*accept_reading_inspectors"
     ):
         found_cluster(tmp_path / "refused", inspectors=names)
     found_cluster(tmp_path / "accepted", inspectors=names, accept_reading_inspectors=True)

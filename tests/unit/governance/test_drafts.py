@@ -9,7 +9,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.audits import Dispute
 from fedvault.formats.blobs import Blob, BlobHeader, Code
-from fedvault.formats.config import Task, TaskParticipant
+from fedvault.formats.config import Endpoint, Inspector, Task, TaskParticipant
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.governance.drafts import parse_parameters
 from fedvault.governance.proposals import add_threshold_changes
@@ -224,6 +224,23 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
             "change the participants, which read the models in the task 'b'",
             "add the participant north with weight 2",
             "remove south",
+        ],
+        formats.AddInspector(Inspector("north", Endpoint("a:1", bytes(32)))): [
+            "add the inspector of north, which gets the seeds of every masked update",
+            f"inspector key {'00' * 32} at a:1",
+        ],
+        formats.RemoveInspector("north"): ["remove the inspector north"],
+        formats.SetPrivacy("b", "masked", 0.5, "audit-co"): [
+            "set privacy = masked, initial_bound = 0.5, replayer = audit-co in the task 'b'",
+            "from the next round on, and permanently",
+        ],
+        formats.Investigate("b", 4, "north", "audit-co", ("east", "north")): [
+            "let audit-co unmask and read the update of north in round 4 in the task 'b'",
+            "the round's trainers are east, north",
+        ],
+        formats.InspectorAccess("b", "north"): [
+            "RISK: north can read every masked update in the task 'b' that it inspects, because it can also "
+            "get the models key"
         ],
         formats.RotateGroupKey("models"): ["rotate the models key"],
         formats.SetAggregators(("north",)): [

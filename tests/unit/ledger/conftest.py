@@ -12,3 +12,9 @@ def consortium():
 def ledger(consortium):
     """A ledger of 4 members with round 1 open."""
     return consortium.create_ledger()
+
+
+@pytest.fixture
+def skip_upgrades(monkeypatch):
+    """Let a ledger of an earlier version take records, as it did under its own release."""
+    monkeypatch.setattr("fedvault.ledger.chain.check_upgraded", lambda config, record: None)

@@ -12,6 +12,7 @@ from fedvault.formats.v2 import Version3UpgradeRecord
 from fedvault.ledger.governance_changes import get_organization
 from fedvault.ledger.group_keys import MAX_ROW_SECRETS
 from fedvault.ledger.key_replacements import list_key_replacements
+from fedvault.ledger.transition import DuplicateRecordError
 from fedvault.remote.keyring import fetch_group_key
 from tests.support.consortium import create_digest, create_encryption_key, create_member, get_key
 from tests.support.governance import build_task_creation, create_auditor
@@ -80,6 +81,8 @@ def test_admitted_auditor_needs_two_thirds_of_the_remaining_participants(scenari
     scenario.approve(proposal, 1, 2, 3, 4)
     assert scenario.state.proposals and not is_entitled(scenario, name)
     scenario.commit_changes(formats.SetState(PARTICIPANTS[-1], "suspended"))
+    scenario.assert_refused(scenario.create_approval(proposal, "member-04"), DuplicateRecordError)
+    scenario.commit_changes(formats.SetState(PARTICIPANTS[-1], "removed"))
     scenario.approve(proposal, 4)
     assert not scenario.state.proposals and is_entitled(scenario, name)
 

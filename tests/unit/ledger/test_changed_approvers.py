@@ -1,4 +1,7 @@
-"""The validators alone cannot choose the trainers that approve a new reader, except by removing them."""
+"""The validators alone cannot choose the trainers that approve a new reader, except by removing them.
+
+Version 3 decides that with other predicates than version 4, and replays still run them.
+"""
 
 import pytest
 from msgspec.structs import replace
@@ -35,10 +38,14 @@ def create_reader_change(update_readers):
     return formats.SetTaskParameters("pair", formats.SetParameters(update_readers=update_readers))
 
 
-@pytest.fixture
-def scenario():
+pytestmark = pytest.mark.usefixtures("skip_upgrades")
+only_version_3 = pytest.mark.parametrize("scenario", [3], indirect=True)
+
+
+@pytest.fixture(params=[3, 4])
+def scenario(request, skip_upgrades):
     """7 members with every role, and 6 that only train. Two thirds of them are 9."""
-    scenario = Scenario()
+    scenario = Scenario(version=request.param)
     scenario.commit_changes(*(formats.AddMember(create_trainer(index)) for index in range(7, 13)))
     scenario.run_round()
     return scenario
@@ -107,7 +114,7 @@ def test_validators_alone_disable_a_submit_key_but_set_no_other(scenario):
 
 @pytest.mark.parametrize("key_name", ["admin", "submit", "client", "decryption", "validator"])
 def test_private_task_approves_new_trainer_keys_of_a_participant_with_the_validator_role(key_name):
-    scenario, names = Scenario(), [f"member-{index:02}" for index in range(4, 7)]
+    scenario, names = Scenario(version=3), [f"member-{index:02}" for index in range(4, 7)]
     config = scenario.config.add_task(build_task_creation(scenario.ledger.head, "private", names).config)
     tallies = count_approvals(config, [replace_key(names[-1], key_name)], names[:1]).participants
     assert tallies == ({} if key_name == "validator" else {"private": (names[:1], 2)})
@@ -139,6 +146,7 @@ def test_new_key_of_a_suspended_auditor_needs_two_thirds_of_the_trainers(scenari
 
 
 @pytest.mark.parametrize("key_name", ["admin", "aggregator", "aggregator-decryption"])
+@only_version_3
 def test_replaced_key_outdates_the_proposal_that_adds_its_aggregator(scenario, key_name):
     name, aggregators = "member-06", scenario.config.aggregators
     change = formats.SetAggregators(added=(name,), removed=aggregators[:1])
@@ -177,6 +185,7 @@ def assert_risk_required(scenario, risk, *changes):
 
 
 @pytest.mark.parametrize("key_name", ["admin", "aggregator", "aggregator-decryption"])
+@only_version_3
 def test_new_aggregator_has_no_key_that_the_validators_alone_set(scenario, key_name):
     name = "member-06"
     risk = replace_key_as_validators(scenario, name, key_name)
@@ -189,6 +198,7 @@ def test_new_aggregator_has_no_key_that_the_validators_alone_set(scenario, key_n
     assert name in scenario.config.aggregators
 
 
+@only_version_3
 def test_own_rotation_hides_no_key_replacement(scenario):
     name = "member-06"
     risk = replace_key_as_validators(scenario, name, "decryption")

@@ -254,7 +254,9 @@ def test_rotations_of_a_decryption_key_are_limited_and_do_not_grow_the_config(sc
 
 def test_new_aggregator_rotates_the_updates_key_and_new_auditor_does_not(scenario):
     scenario.commit_changes(formats.AddAuditor(create_auditor("auditor-1")))
-    scenario.commit_changes(formats.AddMember(create_member(7)))
+    scenario.commit_changes(
+        formats.AddMember(create_member(7)), formats.SetParameters(governance_threshold=6)
+    )
     assert list_due_groups(scenario) == []
     scenario.commit_changes(
         formats.SetAggregators(("member-07",), ()), formats.SetParameters(aggregator_threshold=3)
@@ -272,6 +274,7 @@ def test_new_readers_get_only_the_generations_of_their_role(scenario):
         formats.AddMember(member),
         formats.AddAuditor(auditor),
         formats.SetAggregators(("member-07",), ("member-00",)),
+        formats.SetParameters(governance_threshold=6),
     )
 
     def find_shareable(reader_key):

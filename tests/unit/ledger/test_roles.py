@@ -104,7 +104,7 @@ def test_proposals_give_and_take_the_validator_role(scenario):
     register_validator(scenario)
     change = formats.SetRoles(TRAINER, added=("storage", "validator"))
     scenario.commit(proposal := scenario.create_proposal(change))
-    scenario.approve(proposal, *range(1, 9))
+    scenario.approve(proposal, *range(1, scenario.config.governance_threshold))
     assert (scenario.state.epoch, list(scenario.config.voters)[-1]) == (1, TRAINER)
     scenario.commit(scenario.create_edit(TRAINER, *builders.list_node_additions(TRAINER, [0])))
     scenario.commit_changes(formats.SetRoles(NEUTRAL, removed=("validator",)))
@@ -190,8 +190,9 @@ def test_trainers_do_not_replace_the_validators_approvals(scenario):
     assert scenario.config.update_readers == "members"
 
 
-def test_governance_threshold_suffices_while_all_members_have_both_roles():
-    scenario = Scenario()
+@pytest.mark.parametrize(("version", "expected"), [(3, "members"), (4, "auditors")])
+def test_majority_of_members_with_both_roles_adds_readers_only_in_version_3(version, expected, skip_upgrades):
+    scenario = Scenario(version=version)
     scenario.commit_changes(formats.SetParameters(governance_threshold=4))
     scenario.commit_changes(formats.SetParameters(update_readers="members"))
-    assert scenario.config.update_readers == "members"
+    assert scenario.config.update_readers == expected

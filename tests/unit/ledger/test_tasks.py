@@ -154,7 +154,9 @@ def test_decided_round_of_a_finished_task_keeps_its_aggregators(scenario):
     scenario.commit(scenario.consortium.create_decision(scenario.task_head))
     changes = formats.SetParticipants(TASK, (), tuple(PARTICIPANTS)), formats.SetTaskState(TASK, "finished")
     scenario.assert_refused(scenario.create_proposal(*changes), match="too few aggregators")
-    scenario.commit_changes(*changes, formats.RollBack(0, create_digest("model", TaskRound(TASK, 0)), TASK))
+    rollback = formats.RollBack(0, create_digest("model", TaskRound(TASK, 0)), TASK)
+    scenario.commit(proposal := scenario.create_proposal(*changes, rollback))
+    scenario.approve(proposal, *range(1, 6))
     assert scenario.state.task_names == ["default"]
 
 

@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     from fedvault.formats.genesis import GenesisFile
 
 DEFAULT_BASE_PORT = 7400
+DEFAULT_INSPECTOR_PORT = 7399
 DEFAULT_STORAGE_NODE_COUNT = 4
 
 _output_option = click.option("--output", type=OUTPUT_FILE, required=True, help="The file to write.")
@@ -166,9 +167,52 @@ def create_auditor(home: Path, name: str, encrypt: bool) -> None:
 
 
 @found.command(
+    "inspector",
+    epilog=format_examples(
+        "found inspector --home ~/notary --name notary --host fv.notary.example",
+        "found inspector --home ~/north --host fv.north.example",
+    ),
+)
+@click.option(
+    "--home",
+    type=DIRECTORY,
+    envvar="FEDVAULT_HOME",
+    required=True,
+    help="The directory to create or, without --name, the home of a member or an auditor.",
+)
+@click.option("--name", help="A neutral organization's name on the ledger.")
+@click.option("--host", required=True, help="The name or IP address at which the others reach the server.")
+@click.option("--port", type=click.IntRange(1, 65535), default=DEFAULT_INSPECTOR_PORT, show_default=True)
+@_encrypt_option
+@offline_options
+def create_inspector(home: Path, name: str | None, host: str, port: int, encrypt: bool) -> None:
+    """Each inspector of masked rounds: create its keys and its public file.
+
+    A member or an auditor that also inspects can read every update.
+    """
+    from fedvault.home import identity
+    from fedvault.home.directory import IDENTITY_FILE_NAME, Home
+
+    if name is not None:
+        passphrase = read_first_passphrase() if encrypt else None
+        identity.create_inspector_home(home, name, f"{host}:{port}", passphrase)
+        _print_home(home, name)
+        return
+    if encrypt or not (home / IDENTITY_FILE_NAME).exists():
+        raise click.UsageError("expected --name, or the --home of a member or an auditor and no --encrypt")
+    inspector = identity.create_hosted_inspector(Home(home), f"{host}:{port}")
+    path = home / identity.INSPECTOR_FILE_NAME
+    print_result(
+        {"name": inspector.name, "home": str(home), "public_file": str(path)},
+        f"Send {path} to the other organizations. As an inspector, {inspector.name} reads every update.",
+    )
+
+
+@found.command(
     "draft",
     epilog=format_examples(
-        "found draft public/*.json --config consortium.toml --model ./adapter --output draft.json"
+        "found draft public/*.json --config consortium.toml --model ./adapter --base-model ./base "
+        "--output draft.json"
     ),
 )
 @click.argument("public_files", nargs=-1, required=True, type=INPUT_FILE)
@@ -232,7 +276,8 @@ def show_genesis(genesis: Path) -> None:
 @found.command(
     "approve",
     epilog=format_examples(
-        "found approve proposal.json --home ~/north --model ./adapter --output north.approval"
+        "found approve proposal.json --home ~/north --model ./adapter --base-model ./base "
+        "--output north.approval"
     ),
 )
 @click.argument("proposal", type=INPUT_FILE)

@@ -65,6 +65,8 @@ def _format_status(status: "ProposalStatus") -> Iterator[str]:
         first, *details = describe_change(change)
         yield f"  - {first}"
         yield from (f"      {line}" for line in details)
+    for task, names in status.update_readers.items():
+        yield f"Who can then read new updates{describe_task(task)} alone: {', '.join(names) or 'nobody'}."
     if status.withheld_tasks:
         yield f"Finished tasks withheld from the auditors that it admits: {', '.join(status.withheld_tasks)}."
     if status.state == "open":
@@ -301,15 +303,20 @@ def list_open_proposals(home: Path, timeout: float) -> None:
 @governance.command("status", epilog=format_examples("governance status --json"))
 @round_options()
 def show_status(home: Path, timeout: float) -> None:
-    """Show the members, auditors, parameters and group keys in force."""
-    from fedvault.governance.descriptions import describe_consortium
+    """Show the organizations, who can read updates, and the parameters and group keys in force."""
+    from fedvault.governance.descriptions import describe_consortium, describe_update_readers
 
-    value = describe_consortium(run_operation(home, timeout, lambda session: session.ledger.read_barrier()))
+    head = run_operation(home, timeout, lambda session: session.ledger.read_barrier())
+    value = describe_consortium(head)
+    inspectors = format_records(value["inspectors"], ["name", "state", "is_neutral", "address", "public_key"])
     members = [member | {"roles": ",".join(member["roles"])} for member in value["members"]]
     lines = [
         *format_records(members, ["name", "state", "region", "weight", "roles", "validator"]),
         "",
         *format_records(value["auditors"], ["name", "state"]),
+        "",
+        *([*inspectors, ""] if value["inspectors"] else []),
+        f"Update readers: {describe_update_readers(head.config)}",
         "",
         *format_records(value["group_keys"], ["group", "generation", "needs_rotation"]),
         "",
@@ -345,7 +352,7 @@ def add_node(
 @address_argument
 @client_options()
 def change_address(process: str, address: str, home: Path, timeout: float) -> None:
-    """Change the address of your validator, storage-N or aggregator[-N]. It needs no approval."""
+    """Change the address of your validator, storage-N, aggregator[-N] or inspector, without approval."""
     from fedvault.governance.own_keys import set_address
 
     ledger_index = run_operation(home, timeout, lambda session: set_address(session, process, address))

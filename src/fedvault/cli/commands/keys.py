@@ -106,6 +106,10 @@ def rotate(names: tuple[str, ...], public_key: "NewKey | None", home: Path, time
     lines = [f"Rotated {', '.join(public_keys)} at ledger index {ledger_index}."]
     if any(name.endswith("decryption") for name in names):
         lines.append("The aggregators now rotate the group keys that the old key opened.")
+    if "inspector" in names:
+        lines.append(
+            "Open rounds keep the old key, which also opens the stored seeds: keep it in the key file."
+        )
     print_result({"keys": list(public_keys), "ledger_index": ledger_index}, lines)
 
 
