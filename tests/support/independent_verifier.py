@@ -1,10 +1,11 @@
-"""Reproduces the models of a bundle from docs/formats.md, arithmetic.md and adapters.md, without fedvault.
+"""Reproduces a bundle's models from docs/formats.md, arithmetic.md, masking.md and adapters.md alone.
 
-    python independent_verifier.py BUNDLE_DIR genesis.json
+    python -m tests.support.independent_verifier BUNDLE_DIR genesis.json
 
 It checks the input sets, the aggregators' signatures and the models, and trusts the validator quorum for the
 ledger's other rules. It executes no governance: after a record that may change the config, it checks no
-aggregator's signature and reproduces no later round, and says so on stderr.
+aggregator's signature and reproduces no later round, and says so on stderr. In a masked task, a rollback
+counts as such a record, because it changes the baseline.
 """
 
 import base64
@@ -23,12 +24,14 @@ from blake3 import blake3
 from msgspec.msgpack import decode, encode
 from nacl.signing import VerifyKey
 
+from tests.support import independent_masking as masking
+
 EPOCH, VIEW, HEIGHT, PARENT = range(4)
 RECORDS_ROOT, STATE_DIGEST, HISTORY_ROOT, NEXT_VALIDATORS, IS_TRAILER = range(6, 11)
 FIRST_INDEX = 4
-STATE_FIELD_COUNTS = 6, 15, 16
+STATE_FIELD_COUNTS = 6, 15, 16, 17
 SEGMENT_ELEMENTS = 32768
-DTYPES = {"float32": ("F32", 4), "float16": ("F16", 2), "bfloat16": ("BF16", 2)}
+DTYPES = {"float32": ("F32", 4), "float16": ("F16", 2), "bfloat16": ("BF16", 2), "uint32": ("U32", 4)}
 # The types of changes that affect no weight, committee or aggregator key.
 NEUTRAL_CHANGES = {
     "revoke_update",
@@ -205,9 +208,10 @@ class Layout:
             hasher.update(slice_hasher.digest())
         return hasher.digest()
 
-    def read_payload(self, directory, fingerprint, versions):
+    def read_payload(self, directory, fingerprint, versions, checks_header=True):
         payload = (directory / "payloads" / f"{fingerprint.hex()}.safetensors").read_bytes()
-        require(len(payload) == self.length and payload.startswith(self.header), "payload layout")
+        require(len(payload) == self.length, "payload layout")
+        require(payload.startswith(self.header) or not checks_header, "payload layout")
         fingerprints = [self.compute_fingerprint(payload, version) for version in versions]
         require(fingerprint in fingerprints, "payload fingerprint")
         return payload
@@ -228,6 +232,9 @@ def select_task(config, name):
     tasks = config.get("tasks", {})
     settings = [tasks.get("selected", {}), *(item["task"] for item in tasks.get("others", []))]
     (task,) = (item for item in settings if item.get("name", "default") == name)
+    rounds = next(
+        (item["rounds"] for item in tasks.get("others", []) if item["task"] == task), config["rounds"]
+    )
     weights = {member["name"]: member["weight"] for member in select_members(config, "trainer", ("active",))}
     if "participants" in task:
         weights = {
@@ -236,16 +243,16 @@ def select_task(config, name):
     aggregators = [
         item for item in config["aggregators"] if item in weights or not config.get("members_aggregate")
     ]
-    return config | {"task": task, "weights": weights, "aggregators": aggregators}
+    return config | {"task": task, "rounds": rounds, "weights": weights, "aggregators": aggregators}
 
 
 def get_round_id(record):
     match record:
         case (
-            ["update", [_, [[[round_id, *_], _], *_], *_], _]
+            ["update" | "masked_update", [_, [[[round_id, *_], _], *_], *_], *_]
             | ["decision", [round_id, *_], _]
-            | ["model", [_, [round_id, *_], *_], _]
-            | ["close" | "timed_close" | "absence" | "overdue" | "exclusion", round_id, *_]
+            | ["model" | "masked_model", [_, [round_id, *_], *_], *_]
+            | ["close" | "timed_close" | "absence" | "overdue" | "exclusion" | "failure", round_id, *_]
         ):
             return round_id
     return None
@@ -284,6 +291,9 @@ class Round:
     decision: list | None = None
     manifest: list | None = None
     version: int | None = None
+    maskings: dict = field(default_factory=dict)
+    seeds: bytes = b""
+    has_failed: bool = False
 
 
 class RecordReader:
@@ -308,6 +318,19 @@ class RecordReader:
         match record:
             case ["update", [_, [[[_, member, *_], _], fingerprint, parent, *_], *_], _]:
                 self.rounds[number].updates[member] = fingerprint, parent
+            case [
+                "masked_update",
+                [_, [[[_, member, *_], _], fingerprint, parent, *_, [_, claims]], *_],
+                _,
+                approvals,
+            ]:
+                self.rounds[number].updates[member] = fingerprint, parent
+                self.rounds[number].maskings[member] = claims
+                self.verify_approvals(number, approvals, [round_id, member, fingerprint, claims])
+            case ["failure", _, reason, signatures]:
+                digest = compute_digest("2/decision", self.rounds[number].decision)
+                self.verify_signers(number, signatures, "4/round-failure", [round_id, digest, reason])
+                self.rounds[number].has_failed = True
             case ["revocation", [round_id, member, fingerprint, _], _]:
                 self.revocations.append([ledger_index, member, fingerprint, None, round_id, "revocation"])
             case ["close" | "timed_close", *_]:
@@ -329,7 +352,8 @@ class RecordReader:
             case ["decision", decision, signatures]:
                 self.verify_signers(number, signatures, "2/decision", decision)
                 self.rounds[number].decision = decision
-            case ["model", [_, manifest, attestations, *_], _]:
+            case ["model" | "masked_model", [_, manifest, attestations, *_], _, *seeds]:
+                self.rounds[number].seeds = b"".join(seeds)
                 self.verify_signers(number, attestations, "attestation", manifest)
                 self.rounds[number].manifest, self.rounds[number].version = manifest, self.version
                 self.verify_manifest(self.rounds[number])
@@ -337,13 +361,28 @@ class RecordReader:
                 self.version = version
             case ["upgrade_3"]:
                 self.version = 3
+            case ["upgrade_4"]:
+                self.version = 4
             case ["proposal" | "approval", [*_, changes], *_] | ["edit", _, _, changes, _]:
-                if self.config and not {change["type"] for change in changes} <= NEUTRAL_CHANGES:
+                is_masked = self.config and self.config["rounds"].get("privacy") == "masked"
+                neutral = NEUTRAL_CHANGES - {"roll_back", "set_plan"} if is_masked else NEUTRAL_CHANGES
+                if self.config and not {change["type"] for change in changes} <= neutral:
                     print(f"aggregator signatures after record {ledger_index} are unchecked", file=sys.stderr)
                     self.config = None
 
     def build_message(self, tag_name, value):
         return get_tag(tag_name) + self.consortium_id + encode(value)
+
+    def verify_approvals(self, round_number, approvals, claim):
+        if (config := self.rounds[round_number].config) is None:
+            return
+        inspectors = [
+            item for item in config["tasks"]["inspectors"] if item.get("state", "active") == "active"
+        ]
+        keys = {item["name"]: item["endpoint"]["public_key"] for item in inspectors}
+        require(2 * len(keys.keys() & dict(approvals)) > len(keys), "approval count")
+        for name, signature in approvals:
+            VerifyKey(keys[name]).verify(self.build_message("4/inspection", claim), signature)
 
     def verify_signers(self, round_number, signatures, tag_name, value, committee_count=1):
         """Check that the threshold signed `value`, all from one of the first `committee_count` committees."""
@@ -427,7 +466,71 @@ def compute_model(rule, parent, updates, weights, config):
     return parent + total.astype(np.float64) / math.fsum(multipliers)
 
 
-def reproduce_models(directory, genesis, rounds, opening_parent, erased):
+class MaskedTask:
+    """The arithmetic of consecutive masked rounds. `pinned` is the first one's MaskedRound, if any."""
+
+    def __init__(self, directory, tensors, pinned):
+        self.directory, self.tensor_sizes = directory, [math.prod(shape) for _, shape in sorted(tensors)]
+        self.layout = Layout([["masked_words", [sum(self.tensor_sizes)]]], "uint32")
+        self.parent_norms, self.later_norms = pinned[2:4] if pinned else (None, None)
+
+    def verify_decision(self, ended, sizes):
+        """Return the wrapping sum of the inputs' words."""
+        _, _, (_, (norms, growth)), inputs, excluded, _ = ended.decision
+        reasons = {
+            member: reason for member, reason in excluded if reason in ("unreadable", "corrupt_payload")
+        }
+        total, measured = np.zeros(self.layout.element_count, np.uint32), {}
+        for member in sorted({item[0] for item in inputs + excluded} - reasons.keys()):
+            fingerprint, claims = ended.updates[member][0], ended.maskings[member]
+            payload = self.layout.read_payload(self.directory, fingerprint, [4], checks_header=False)
+            words = np.frombuffer(payload, "<u4", offset=len(self.layout.header))
+            if not payload.startswith(self.layout.header):
+                reasons[member] = "spec_mismatch"
+            elif masking.compute_projection(member, fingerprint, claims, words) != claims[masking.PROJECTION]:
+                reasons[member] = "projection_mismatch"
+            else:
+                measured[member] = claims
+            total += words * np.uint32(member not in dict(excluded))
+        reasons |= dict.fromkeys(masking.list_seed_mismatches(measured, sorted(sizes)), "seed_mismatch")
+        expected_norms = {name: item[masking.NORM] for name, item in measured.items() if name not in reasons}
+        factors = {name: item[masking.CLIP_FACTOR] for name, item in measured.items()}
+        reasons |= dict.fromkeys(masking.list_over_bound(expected_norms, factors, sizes), "over_bound")
+        require(dict(excluded) == reasons and dict(norms) == expected_norms, "exclusions")
+        parent_norms = dict(self.parent_norms[0]) if self.parent_norms else {}
+        require(growth == masking.compute_growth(expected_norms, parent_norms), "growth")
+        return total
+
+    def compute_model(self, ended, parent, total, sizes):
+        weights, baseline = ended.config["weights"], self.later_norms or self.parent_norms
+        initial_bound = ended.config["rounds"].get("initial_bound") or 0.01 * math.sqrt(len(total))
+        bounds = masking.compute_bounds(baseline and (dict(baseline[0]), baseline[1]), sizes, initial_bound)
+        step, inputs = (
+            masking.compute_step(bounds, weights),
+            {item[0]: ended.maskings[item[0]] for item in ended.decision[3]},
+        )
+        total = masking.unmask_sum(total, inputs, sorted(sizes), ended.seeds, self.layout.slice_elements)
+        require(masking.is_sum_within_limit(total, inputs, weights, step), "norm of the sum")
+        scales = masking.compute_scales(parent, self.tensor_sizes, self.layout.slice_elements)
+        return masking.compute_model(parent, scales, total, step / sum(weights[name] for name in inputs))
+
+    def reproduce_round(self, ended, parent):
+        """Return the model's elements, or None without `parent`, the float32 elements."""
+        config = ended.config
+        is_equal = ended.decision[2][0] == "clipped_mean" or "steps" in dict(config["task"].get("plan", ()))
+        sizes = dict.fromkeys(config["weights"], 1) if is_equal else config["weights"]
+        total = self.verify_decision(ended, sizes)
+        return None if parent is None else self.compute_model(ended, parent, total, sizes)
+
+    def advance_baseline(self, ended):
+        norms = ended.decision[2][1]
+        if ended.manifest and ended.manifest[-1]:
+            self.parent_norms, self.later_norms = norms, None
+        elif len(norms[0]) >= ended.config["rounds"]["min_updates"]:
+            self.later_norms = norms
+
+
+def reproduce_models(directory, genesis, rounds, opening_parent, erased, masked_task):
     dtype, tensors, _ = genesis["spec"]
     layout, model_layout = Layout(tensors, dtype), Layout(tensors, "float32")
     # A parent from before the bundle has any version since that of the genesis.
@@ -441,6 +544,15 @@ def reproduce_models(directory, genesis, rounds, opening_parent, erased):
         require(fingerprint == genesis["model_fingerprint"], "model 0")
 
     for ended in rounds:
+        is_masked = ended.config and ended.decision and isinstance(ended.decision[2], list)
+        if not (ended.manifest and ended.manifest[-1]):
+            if is_masked:
+                if (ended.manifest or ended.has_failed) and not any(
+                    item[0] == ended.decision[0] for item in erased
+                ):
+                    masked_task.reproduce_round(ended, None)
+                masked_task.advance_baseline(ended)
+            continue
         round_id, parent_fingerprint, rule, inputs, _, (fingerprint, *_) = ended.manifest
         round_number = split_round_id(round_id)[1]
         versions[fingerprint] = [ended.version]
@@ -458,10 +570,19 @@ def reproduce_models(directory, genesis, rounds, opening_parent, erased):
             continue
         if any([round_id, item[0]] in erased for item in inputs):
             print(f"round {round_number} is not reproduced: an input is erased", file=sys.stderr)
+            elements = None
+        elif is_masked:
+            elements = masked_task.reproduce_round(ended, model_layout.decode_elements(parent).astype("<f4"))
+        else:
+            payloads = (layout.read_payload(directory, item[1], [ended.version]) for item in inputs)
+            updates, weights = list(map(layout.decode_elements, payloads)), [item[2] for item in inputs]
+            elements = compute_model(
+                rule, model_layout.decode_elements(parent), updates, weights, ended.config
+            )
+        if is_masked:
+            masked_task.advance_baseline(ended)
+        if elements is None:
             continue
-        payloads = (layout.read_payload(directory, item[1], [ended.version]) for item in inputs)
-        updates, weights = list(map(layout.decode_elements, payloads)), [item[2] for item in inputs]
-        elements = compute_model(rule, model_layout.decode_elements(parent), updates, weights, ended.config)
         require(model == model_layout.header + elements.astype("<f4").tobytes(), "model fingerprint")
         fingerprints[round_number] = fingerprint.hex()
     return fingerprints
@@ -473,7 +594,8 @@ def verify_bundle(directory, genesis_path):
     genesis = json.loads(json.dumps(genesis), object_hook=decode_base64_fields)
     version, _, data = (directory / "proof.bin").read_bytes().partition(b"\n")
     require(version == b"fedvault bundle 1", "version")
-    consortium_id, _, (header, state, configs, _), history_path, anchor, *optional = decode(data)
+    consortium_id, kind, (header, state, configs, _), history_path, anchor, *optional = decode(data)
+    require(kind == "rounds", "kind")
     retractions, (task,) = optional[:1], optional[1:] or ["default"]
     require(consortium_id == compute_digest("genesis", genesis), "consortium id")
     committed, epoch_keys = verify_anchor(anchor, genesis, consortium_id)
@@ -497,9 +619,11 @@ def verify_bundle(directory, genesis_path):
     reader.rounds[split_round_id(round_id)[1]] = Round(round_config)
     for item in records:
         reader.read_record(*item)
-    rounds = [ended for ended in reader.rounds.values() if ended.manifest and ended.manifest[-1]]
+    pinned = next((item for item in (fields[12] if len(fields) > 12 else ()) if item[0] == round_id), None)
     erased = [[item[4], item[1]] for item in revocations if item[5] == "erasure"]
-    return reproduce_models(directory, genesis, rounds, parent, erased)
+    return reproduce_models(
+        directory, genesis, reader.rounds.values(), parent, erased, MaskedTask(directory, tensors, pinned)
+    )
 
 
 if __name__ == "__main__":

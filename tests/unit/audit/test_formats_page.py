@@ -16,7 +16,7 @@ from fedvault.formats.genesis import GenesisFile
 from fedvault.formats.governance import AddMember
 from fedvault.home.directory import write_json_file
 from fedvault.ledger.proofs import create_genesis_state
-from tests.support import independent_verifier
+from tests.support import independent_masking, independent_verifier
 from tests.support.bundles import AuditedConsortium, create_spec, export_bundle
 from tests.support.consortium import create_genesis, create_member
 from tests.support.governance import commit_changes
@@ -86,11 +86,14 @@ def test_page_lists_every_tag():
     assert [name for name in names if f"| `{name}` |" not in page] == []
 
 
-def test_independent_verifier_imports_nothing_from_the_project():
-    tree = ast.parse(Path(independent_verifier.__file__).read_text())
-    modules = {node.module for node in ast.walk(tree) if isinstance(node, ast.ImportFrom)}
+@pytest.mark.parametrize("module", [independent_verifier, independent_masking])
+def test_independent_verifier_imports_nothing_from_the_project(module):
+    tree = ast.parse(Path(module.__file__).read_text())
+    imports = (node for node in ast.walk(tree) if isinstance(node, ast.ImportFrom))
+    modules = {f"{node.module}.{item.name}" for node in imports for item in node.names}
+    modules.discard(independent_masking.__name__)
     modules |= {item.name for node in ast.walk(tree) if isinstance(node, ast.Import) for item in node.names}
-    assert "blake3" in modules
+    assert "blake3.blake3" in modules
     assert not {name.split(".")[0] for name in modules} & {"fedvault", "tests"}
 
 

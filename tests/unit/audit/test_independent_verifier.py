@@ -30,6 +30,7 @@ from tests.support.bundles import (
 from tests.support.consortium import create_genesis
 from tests.support.governance import commit_changes, create_key_rotation
 from tests.support.independent_verifier import list_committees, verify_bundle
+from tests.support.masked_bundles import MaskedConsortium
 from tests.support.memory_store import MemoryStore
 
 
@@ -325,3 +326,39 @@ def test_bundle_of_the_first_release_verifies_up_to_its_weight_change(tmp_path, 
     expected = {number: models[number]["fingerprint"] for number in (1, 2)}
     assert verify_bundle(tmp_path / "exports" / "rounds", tmp_path / "cluster" / "genesis.json") == expected
     assert "round 3 is not reproduced" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("rule", ["clipped_mean", "scaled_clipped_mean"])
+@pytest.mark.parametrize("first_round", [0, 3, 4])
+def test_masked_models_are_reproduced(tmp_path, rule, first_round):
+    """Round 2 has a dropout and both kinds of exclusion, and the failed round 3 sets the next baseline."""
+    consortium = MaskedConsortium(6, create_spec(70_000), rule)
+    manifests = [consortium.finish_round()]
+    consortium.submit(0, projection=bytes(1024))
+    for index in range(1, 5):
+        consortium.submit(index, consortium.create_payload(scale=5 if index == 1 else 0.1))
+    consortium.close()
+    manifests.append(consortium.certify(consortium.aggregate({"member-00": "projection_mismatch"})))
+    assert [item.reason for item in manifests[1].excluded] == ["projection_mismatch", "over_bound"]
+    for index in range(4):
+        consortium.submit(index, consortium.create_payload(scale=0.3))
+    consortium.close()
+    consortium.commit(consortium.ledger, consortium.create_decision(consortium.head))
+    consortium.commit(consortium.ledger, consortium.create_failure(consortium.head))
+    manifests.append(consortium.finish_round())
+    expected = list_fingerprints(*(item for item in manifests if item.round_number >= first_round))
+    assert verify_bundle(*export_bundle(consortium, tmp_path, first_round, 4)) == expected
+
+
+@pytest.mark.parametrize("lie", ["exclusions", "model fingerprint"])
+def test_lie_in_a_masked_round_is_rejected(tmp_path, lie):
+    consortium = MaskedConsortium()
+    for index in range(4):
+        consortium.submit(index)
+    consortium.close()
+    manifest = consortium.aggregate({"member-02": "projection_mismatch"} if lie == "exclusions" else {})
+    if lie != "exclusions":
+        model = consortium.payloads[manifest.model.fingerprint]
+        manifest = consortium.set_model(manifest, consortium.add_payload(model[:-4] + bytes(4)))
+    consortium.certify(manifest)
+    check_rejection(consortium, export_bundle(consortium, tmp_path, 1, 1), f"wrong {lie}")
