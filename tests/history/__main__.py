@@ -52,6 +52,7 @@ def main():
 @click.option("--loss-phase-interval", default=2, show_default=True, help="Phases per forced node loss.")
 @click.option("--lying-members", "lying_member_count", default=0, help="Members that lie; the others govern.")
 @click.option("--members-aggregate", is_flag=True, help='Set aggregators = "members".')
+@click.option("--masked", "is_masked", is_flag=True, help="Mask the rounds, with three inspectors.")
 @click.option("--second-task", "has_second_task", is_flag=True, help="Also load and check another task.")
 @click.option("--audit-watch", "has_audit_watch", is_flag=True, help="Also run the continuous audit.")
 @click.option("--erasure", "allows_erasure", is_flag=True, help="With lying members: also erase updates.")
@@ -73,7 +74,7 @@ def main():
 @click.option(
     "--disable-fsync",
     "unsynced_roles",
-    type=click.Choice(["validator", "storage", "aggregator"]),
+    type=click.Choice(["validator", "storage", "aggregator", "inspector"]),
     multiple=True,
     help="With --power-loss: plant this bug in the servers of a role.",
 )

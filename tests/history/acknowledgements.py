@@ -1,13 +1,15 @@
 """What each server has declared durable, and whether its disk still has that after a power loss.
 
-Repair and catching up would hide a lost write from the clients. So a server appends each receipt, sent vote
-and committed height to a log outside its volume, which is compared with the volume before the restart.
+Repair and catching up would hide a lost write from the clients. So a server appends each receipt, sent vote,
+committed height, approval and release to a log outside its volume, which is compared with the volume before
+the restart.
 """
 
 import os
 import shutil
 import sqlite3
 from contextlib import closing
+from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -17,6 +19,9 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob
 from fedvault.formats.encoding import decode_typed, encode
 from fedvault.runtime.buffers import BufferPool
+from fedvault.services.inspector.rounds import InspectedRound, compute_claim_digest
+from fedvault.services.inspector.seed_log import ReleaseEntry, SeedLog, SeedsEntry
+from fedvault.services.inspector.service import SEED_DIRECTORY_NAME
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import ShardFiles, ShardKey
 from fedvault.services.validator.ledger_database import LedgerDatabase
@@ -70,6 +75,19 @@ def record_acknowledgements(role, *unsynced_roles):
     for name in ("move_to_trash", "erase_file"):
         wrap_method(ShardFiles, name)(delete_shard)
 
+    @wrap_method(InspectedRound, "approve_update")
+    async def approve_update(original, inspected, statement, seeds):
+        await original(inspected, statement, seeds)
+        _append_line(
+            "seeds", f"{inspected.log.path.name}/{compute_claim_digest(statement).hex()}", "approved"
+        )
+
+    @wrap_method(InspectedRound, "release_seeds")
+    async def release_seeds(original, inspected, decision):
+        parts = await original(inspected, decision)
+        _append_line("release", inspected.log.path.name, "sent")
+        return parts
+
     @wrap_method(Peers, "send_messages")
     def send_messages(original, peers, sends):
         for send in sends:
@@ -101,7 +119,7 @@ def delete_acknowledgements(cluster, name):
 
 def _read_acknowledgements(cluster, name):
     entries, path = (
-        {"shard": {}, "vote": {}, "height": {}},
+        {"shard": {}, "vote": {}, "height": {}, "seeds": {}, "release": {}},
         cluster.get_log_path(name).with_suffix(LOG_SUFFIX),
     )
     for line in path.read_text().splitlines() if path.exists() else ():
@@ -154,6 +172,25 @@ def _find_lost_blocks(path, expected_height):
         yield f"committed blocks are lost: height={height}, expected at least {expected_height}"
 
 
+def _find_lost_seeds(directory, approvals, releases):
+    @cache
+    def read_entries(file_name):
+        # Recovering the original would truncate it, which is the inspector's task.
+        with TemporaryDirectory() as copy_directory:
+            if (directory / file_name).exists():
+                shutil.copy(directory / file_name, copy_directory)
+            return SeedLog(Path(copy_directory) / file_name).recover_entries()
+
+    for file_name, claim in (key.split("/") for key in approvals):
+        if not any(
+            isinstance(item, SeedsEntry) and item.claim.hex() == claim for item in read_entries(file_name)
+        ):
+            yield f"the seeds of an approved update are lost: {file_name}"
+    for file_name in releases:
+        if not any(isinstance(item, ReleaseEntry) for item in read_entries(file_name)):
+            yield f"the decision of a release is lost: {file_name}"
+
+
 def verify_acknowledgements(cluster, name):
     """Return the counts and the losses of what the stopped server has acknowledged since the last call."""
     entries, directory, losses = _read_acknowledgements(cluster, name), cluster.get_data_directory(name), []
@@ -163,5 +200,6 @@ def verify_acknowledgements(cluster, name):
         losses += _find_lost_votes(directory, entries["vote"])
     for file_name, height in entries["height"].items():
         losses += _find_lost_blocks(directory / file_name, int(height))
+    losses += _find_lost_seeds(directory / SEED_DIRECTORY_NAME, entries["seeds"], entries["release"])
     delete_acknowledgements(cluster, name)
     return {"counts": {kind: len(items) for kind, items in entries.items()}, "losses": losses}

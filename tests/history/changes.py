@@ -6,6 +6,9 @@ from fedvault.client import storage_admin
 from fedvault.errors import RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import DEFAULT_TASK, GROUPS
+from fedvault.formats.masking import MaskedRound
+from fedvault.formats.requests import MaskedRoundQuery
+from fedvault.formats.round_ids import build_round_id
 from fedvault.governance import own_keys, proposals
 from fedvault.governance.incident_drafts import draft_erasures
 from fedvault.ledger.governance import get_open_proposals
@@ -169,7 +172,11 @@ class Changes:
             number = self.generator.randrange(round_count)
             client = self.system.get_auditor(task)
             manifest = client.get_round(number, timeout=RECOVERY_TIMEOUT_SECONDS).model
-        return formats.RollBack(number, bytes.fromhex(manifest.fingerprint), task)
+        query = MaskedRoundQuery(build_round_id(task, number))
+        request = client.session.ledger.run_query(query, MaskedRound | None, self.system.read_head())
+        masked_round = client.run(request, RECOVERY_TIMEOUT_SECONDS)
+        norms = masked_round and masked_round.decided_norms
+        return formats.RollBack(number, bytes.fromhex(manifest.fingerprint), task, norms)
 
     def _roll_back(self):
         """Also suspend a lying member, as after a poisoned update."""

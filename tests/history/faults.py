@@ -1,8 +1,9 @@
 """Seeded faults for a local cluster.
 
 Outages may exceed every tolerance. Damage to disks may not, because no system survives that: between two
-calls of `reset_damage`, at most f validators and either `parity_shards` storage nodes or one region's nodes
-lose data, less what the lying members hold. The seed fixes the sequence of draws, but not their timing.
+calls of `reset_damage`, at most f validators, a minority of the inspectors, and either `parity_shards`
+storage nodes or one region's nodes lose data, less what the liars hold. The seed fixes the sequence of draws,
+but not their timing.
 """
 
 import math
@@ -15,6 +16,7 @@ from contextlib import contextmanager
 
 from tests.cluster.harness import wait_until
 
+ROLE_WEIGHTS = {"validator": 3, "storage": 3, "aggregator": 2, "inspector": 3}
 ROLES = ("validator", "storage", "aggregator")
 FAULT_WEIGHTS = {
     "kill": 20,
@@ -80,15 +82,18 @@ class FaultInjector:
             "storage": config.storage.code.parity_shards,
             "aggregator": len(config.aggregators) - config.aggregator_threshold,
         }
+        if inspector_count := len(config.tasks.inspectors):
+            self.tolerances["inspector"] = (inspector_count - 1) // 2
         lying_count = len(system.lying_members)
         self.weights = LYING_FAULT_WEIGHTS if lying_count else FAULT_WEIGHTS
         self.damage_limits = {
             "validator": self.fault_limit - lying_count,
             "storage": self.tolerances["storage"] - lying_count * config.storage.member_cap,
             "aggregator": math.inf,
+            "inspector": self.tolerances.get("inspector", 0) - len(system.lying_inspectors),
         }
         self.active_faults, self.snapshots, self.lost_nodes = [], {}, set()
-        self.reserved_names = set()
+        self.reserved_names, self._required_role = set(), None
         self.reset_damage()
 
     def reset_damage(self):
@@ -147,7 +152,8 @@ class FaultInjector:
         return self.generator.sample(candidates, self.generator.choice([1, self.generator.randint(1, limit)]))
 
     def _choose_role(self):
-        return self.generator.choices(ROLES, [3, 3, 2])[0]
+        roles = list(self.tolerances)
+        return self._required_role or self.generator.choices(roles, [ROLE_WEIGHTS[role] for role in roles])[0]
 
     def _inject_kill(self, names=None):
         names = self._choose_names(self._choose_role()) if names is None else names
@@ -216,7 +222,7 @@ class FaultInjector:
 
     def create_snapshots(self):
         """Copy some data directories, each as a crash would leave it, for a later rollback."""
-        for role in ROLES:
+        for role in self.tolerances:
             candidates = [name for name in self._list_names(role) if name not in self.snapshots]
             missing_count = self.tolerances[role] - sum(
                 self.processes[x].role == role for x in self.snapshots
@@ -280,6 +286,7 @@ class FaultInjector:
 
     def _inject_split(self):
         members = self.generator.sample(self.cluster.members, len(self.cluster.members) // 2)
+        members += [name for name in self.system.inspectors if self.generator.random() < 0.5]
         return self._mark_no_quorum(*self._cut_members(members, self.generator.choice(["stall", "reset"])))
 
     def _inject_no_quorum(self):
@@ -297,7 +304,11 @@ class FaultInjector:
         return self._mark_no_quorum(*self._inject_kill(self._list_names()))
 
     def inject_fault(self, kind):
+        """A kind such as "wipe:inspector" names the role, and first ends every other fault."""
         with self.system.lock:
+            kind, _, self._required_role = kind.partition(":")
+            if self._required_role:
+                self.end_faults()
             names, undo = getattr(self, f"_inject_{kind}")()
             duration = self.generator.uniform(0, self.max_fault_seconds)
             if names:

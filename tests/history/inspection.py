@@ -50,11 +50,31 @@ async def describe_abort(ledger, round_number):
     }
 
 
+async def describe_masked_round(ledger, round_number):
+    """Return the operation and the arguments of an event for the round's trainers, and for each update."""
+    state = await get_round_state(ledger, await ledger.read_barrier(), round_number)
+    config = (await ledger.get_config(state.config_digest)).for_task(ledger.task)
+    events = [("masked_round", {"round": round_number, "weights": dict(config.weights)})]
+    for entry in state.updates:
+        masking = (await ledger.get_record(entry.ledger_index)).record.signed.statement.masking
+        claims = {
+            "round": round_number,
+            "member": entry.member,
+            "fingerprint": entry.fingerprint.hex(),
+            "adapter": masking.adapter_fingerprint.hex(),
+            "norm": masking.norm,
+            "clip_factor": masking.clip_factor,
+        }
+        events.append(("masking", claims))
+    return events
+
+
 async def _list_used_generations(ledger, state):
     """Return the (group, generation) pairs that the round's certified blobs name."""
     indexes = [*(entry.ledger_index for entry in state.updates), *filter(None, [state.end_index])]
     records = [(await ledger.get_record(index)).record for index in indexes]
-    used = {("updates", record.signed.statement.key_generation) for record in records[: len(state.updates)]}
+    statements = [record.signed.statement for record in records[: len(state.updates)]]
+    used = {("models" if item.masking else "updates", item.key_generation) for item in statements}
     if records and isinstance(records[-1], ModelRecord) and (model := records[-1].attested.manifest.model):
         used.add(("models", model.key_generation))
     return used

@@ -9,7 +9,7 @@ import numpy as np
 
 from fedvault import Client
 from fedvault.formats.round_ids import build_round_id
-from tests.history.payloads import create_update
+from tests.history.payloads import PayloadStore, create_update, decode_tensors
 from tests.history.recorder import RETRYABLE_CODES, Recorder
 from tests.history.records import HistoryWriter
 
@@ -30,7 +30,7 @@ class Load:
         self.name = recorder.writer.client
         config = recorder.client.home.genesis.config
         self.members = [member.name for member in config.members]
-        self.deadline_seconds = config.rounds.deadline_seconds
+        self.deadline_seconds, self.is_masked = config.rounds.deadline_seconds, config.is_masked
         self.round_number, self.ledger_index = 1, 0
 
     def retry_call(self, function, *arguments, **options):
@@ -59,7 +59,12 @@ class Load:
         state, _ = self.recorder.get_round(input_round)
         is_input = state and state.model and self.name in [item.member for item in state.model.inputs]
         if is_input and (update := self.recorder.get_update(input_round, self.name)[0]):
-            self.recorder.submit_update(update.tensors, round_number, state.parent_round, True)
+            if update.masking:
+                store = PayloadStore(self.recorder.writer.directory)
+                tensors = decode_tensors(store.get(update.masking.adapter_fingerprint.hex()))
+            else:
+                tensors = update.tensors
+            self.recorder.submit_update(tensors, round_number, state.parent_round, True)
 
     def _submit_abandoned_update(self, parent, generator):
         """Train from a model that the last rollback abandoned. Name that model, then none, then `parent`."""
@@ -84,7 +89,9 @@ class Load:
         update = create_update(parent.tensors, seed_text, 0.05 if is_scaled else 1e-3)
         other_update = create_update(parent.tensors, f"{seed_text}:other")
         if is_invalid:
-            update[min(update)].reshape(-1)[-1] = generator.choice([np.nan, np.inf, 1000.0])
+            # No words represent a non-finite value. A masked round clips a large one.
+            values = [1000.0] if self.is_masked else [np.nan, np.inf, 1000.0]
+            update[min(update)].reshape(-1)[-1] = generator.choice(values)
         is_slow = self.members.index(self.name) % SLOW_MEMBER_STRIDE == 3
         mean_delay = self.deadline_seconds * (0.5 if is_slow else 0.05)
         delay = generator.expovariate(1 / mean_delay)
@@ -139,7 +146,7 @@ class Load:
             first_index = max(0, self.ledger_index - 20)
             choice = generator.random()
             if choice < 0.35:
-                recorder.get_update(number, member if is_auditor else self.name)
+                recorder.get_update(number, member if is_auditor or self.is_masked else self.name)
             elif choice < 0.5:
                 recorder.get_model(number)
             elif choice < 0.6:

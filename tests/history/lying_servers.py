@@ -4,7 +4,7 @@ import asyncio
 import random
 
 from fedvault.services.aggregator import service as aggregator_service
-from tests.support import faulty_aggregators, faulty_storage, faulty_validators
+from tests.support import faulty_aggregators, faulty_inspectors, faulty_storage, faulty_validators
 from tests.support.faulty_servers import record_fault
 
 
@@ -62,16 +62,35 @@ BEHAVIORS = {
         faulty_aggregators.stop_after_measuring,
         obstruct_rotations,
     ],
+    "inspector": [
+        faulty_inspectors.approve_without_storing,
+        faulty_inspectors.forge_replies,
+        faulty_inspectors.ignore_requests,
+        faulty_inspectors.refuse_updates,
+    ],
+}
+# Only a masked round is affected by these.
+MASKED_BEHAVIORS = {
+    "aggregator": [
+        faulty_aggregators.attest_oversized_sum,
+        faulty_aggregators.attest_wrong_sum,
+        faulty_aggregators.report_wrong_projections,
+        faulty_aggregators.sign_failures,
+    ]
 }
 MAX_BEHAVIOR_COUNT = 3
 
 
-def draw_behaviors(role, generator):
-    behaviors = generator.sample(BEHAVIORS[role], generator.randint(1, MAX_BEHAVIOR_COUNT))
+def _list_behaviors(role, is_masked=True):
+    return BEHAVIORS[role] + MASKED_BEHAVIORS.get(role, []) * is_masked
+
+
+def draw_behaviors(role, generator, is_masked=False):
+    behaviors = generator.sample(_list_behaviors(role, is_masked), generator.randint(1, MAX_BEHAVIOR_COUNT))
     return [behavior.__name__ for behavior in behaviors]
 
 
 def apply_behaviors(role, member, *names):
-    behaviors = {behavior.__name__: behavior for behavior in BEHAVIORS[role]}
+    behaviors = {behavior.__name__: behavior for behavior in _list_behaviors(role)}
     for name in names:
         behaviors[name](*[member] * (name == "equivocate"))

@@ -36,7 +36,10 @@ def choose_lying_members(config, count, generator):
 
 
 class LyingSystem(System):
-    """The servers lie for the whole run, also during recovery and the final reads; the keys in each phase."""
+    """The servers lie for the whole run, also during recovery and the final reads; the keys in each phase.
+
+    As many inspectors lie as a masked task tolerates.
+    """
 
     def __init__(self, cluster, proxies, history_directory, seed, lying_member_count, **options):
         super().__init__(cluster, proxies, history_directory, seed, **options)
@@ -47,6 +50,7 @@ class LyingSystem(System):
             name: LyingKeys(cluster.get_client(name), self.writer, honest_members, seed)
             for name in self.lying_members
         }
+        self.lying_inspectors = self.generator.sample(self.inspectors, max(len(self.inspectors) - 1, 0) // 2)
         self.changes = Changes(self, self.lying_keys)
 
     def start_servers(self):
@@ -60,7 +64,7 @@ class LyingSystem(System):
             return self.processes[name].member, self.processes[name].role
 
         for (member, role), group in groupby(sorted(filter(self.is_lying, names)), get_owner_and_role):
-            group_names, behaviors = list(group), draw_behaviors(role, self.generator)
+            group_names, behaviors = list(group), draw_behaviors(role, self.generator, bool(self.inspectors))
             self.writer.record_event("start_lying", {"member": member, "names": group_names}, behaviors)
             arguments = (role, member, *behaviors)
             spawn_faulty(self.cluster, apply_behaviors, group_names, arguments, create_environment())

@@ -3,6 +3,7 @@
 import json
 import math
 import struct
+import uuid
 from pathlib import Path
 from statistics import median_high, median_low
 
@@ -12,7 +13,7 @@ from blake3 import blake3
 # Updates leave the first MARKER_LENGTH of every MARKER_STRIDE elements unchanged. So the bytes of those
 # elements of model 0 occur in every update and model, and a disk scan needs to search only for them.
 MARKER_STRIDE, MARKER_LENGTH, MARKER_COUNT = 64, 6, 8
-SEGMENT_BYTES = 4 * 32768
+SEGMENT_ELEMENTS = 32768
 # Real updates descend similar losses. So all share this direction, which has half of each one's variance.
 COMMON_DIRECTION = np.random.default_rng(0).standard_normal(4099, np.float32)
 
@@ -39,10 +40,21 @@ def decode_elements(payload):
     return np.frombuffer(_split_payload(payload)[1], "<f4")
 
 
+def decode_tensors(payload):
+    header, data = _split_payload(payload)
+    return {
+        name: np.frombuffer(data[slice(*entry["data_offsets"])], "<f4").reshape(entry["shape"])
+        for name, entry in json.loads(header[8:]).items()
+    }
+
+
+def count_slice_elements(element_count):
+    return SEGMENT_ELEMENTS * min(max((math.ceil(element_count / SEGMENT_ELEMENTS) + 40) // 80, 1), 16)
+
+
 def compute_fingerprint(payload):
     header, data = _split_payload(payload)
-    segment_count = math.ceil(len(data) / SEGMENT_BYTES)
-    slice_bytes = SEGMENT_BYTES * min(max((segment_count + 40) // 80, 1), 16)
+    slice_bytes = 4 * count_slice_elements(len(data) // 4)
     slice_count = math.ceil(len(data) / slice_bytes)
     header_step = math.ceil(len(header) / slice_count)
     hasher = blake3(b"fedvault/2/fingerprint\0" + struct.pack("<3Q", len(header), len(data) // 4, 4))
@@ -110,14 +122,17 @@ def compute_clipped_mean(parent, updates, weights):
 
 
 class PayloadStore:
-    """The payloads that the final read returned, by the hash of their bytes."""
+    """The payloads that the final read returned, and the plaintext of masked ones, by their bytes' hash."""
 
     def __init__(self, history_directory):
         self.directory = Path(history_directory) / "payloads"
 
     def save(self, payload):
+        """A client may be killed at any time, so the file appears whole or not at all."""
         self.directory.mkdir(parents=True, exist_ok=True)
-        (self.directory / compute_fingerprint(payload)).write_bytes(payload)
+        temporary_path = self.directory / f".{uuid.uuid4().hex}"
+        temporary_path.write_bytes(payload)
+        temporary_path.replace(self.directory / compute_fingerprint(payload))
 
     def get(self, fingerprint):
         path = self.directory / fingerprint

@@ -116,6 +116,7 @@ class PowerLossSystem(System):
         """Cut the power of the clients of `members`, and of their servers `names`."""
         self._restart_exited(names)
         self.running.difference_update(names)
+        members = [name for name in members if name in self.cluster.members]
         for member in members:
             for load in self.clients[member]:
                 load.kill()
@@ -130,6 +131,7 @@ class PowerLossSystem(System):
             result, error = self.writer.record_call("verify_acknowledgements", {"name": name}, verify, dict)
             return [error] if error else result["losses"]
 
+        members = [name for name in members if name in self.cluster.members]
         self.power_supply.restore_power([*names, *members])
         honest_names = [name for name in names if not self.is_lying(name)]
         for name, losses in zip(honest_names, _call_concurrently(verify_server, honest_names), strict=True):
@@ -155,13 +157,15 @@ class PowerLossInjector(FaultInjector):
         names = [name for name in self._list_names() if self.processes[name].member in members]
         self.system.cut_power(members, names)
         fault = [*members, *names], lambda: self.system.restore_power(members, names)
-        return self._mark_no_quorum(*fault) if len(members) > self.fault_limit else fault
+        validator_count = len(set(members).difference(self.system.inspectors))
+        return self._mark_no_quorum(*fault) if validator_count > self.fault_limit else fault
 
     def _inject_power_loss(self):
-        """Cut the power of one or several members, among those that are under no other fault."""
+        """Cut the power of some members and inspectors, among those that are under no other fault."""
         busy = self.reserved_names | self._list_faulty_names()
         busy |= {self.processes[name].member for name in busy & self.processes.keys()}
-        if not (candidates := [member for member in self.cluster.members if member not in busy]):
+        organizations = (*self.cluster.members, *self.system.inspectors)
+        if not (candidates := [name for name in organizations if name not in busy]):
             return [], None
         max_count = min(len(candidates), len(self.cluster.members) - 1)
         count = self.generator.choice([1, self.generator.randint(1, max_count)])
@@ -169,7 +173,7 @@ class PowerLossInjector(FaultInjector):
 
     def _inject_power_loss_all(self):
         self.end_faults()
-        return self._cut_power(self.cluster.members)
+        return self._cut_power([*self.cluster.members, *self.system.inspectors])
 
     def run_phase(self, seconds, mean_gap_seconds, required_kinds=()):
         """Divide the phase into parts, each of which ends with a power loss of all members under load."""

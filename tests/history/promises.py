@@ -9,6 +9,7 @@ from tests.history import payloads
 from tests.history.freshness import Timeline, check_freshness
 from tests.history.lineage import UNKNOWN, check_ancestry, check_lineage
 from tests.history.losses import check_losses, is_disk_damaged, list_outages
+from tests.history.masked import MaskedRounds, check_masks, substitute_adapter_fingerprints
 from tests.history.recorder import RETRYABLE_CODES
 from tests.history.reference import Reference
 
@@ -51,6 +52,8 @@ def check_durability(reference):
         if event.result != expected or arguments.get("fingerprint") != expected.get("fingerprint"):
             yield f"the final ledger has {update}: {event}"
     blobs = {f"the update {key}": update for key, update in reference.updates.items()}
+    for key, claims in reference.maskings.items():
+        blobs[f"the update {key}"] = reference.updates.get(key, {}) | {"fingerprint": claims["fingerprint"]}
     blobs |= {f"model {number}": state["model"] for number, state in reference.rounds.items()}
     for name, blob in blobs.items():
         if blob and not blob.get("erased_index") and reference.payloads.get(blob["fingerprint"]) is None:
@@ -141,13 +144,8 @@ def check_conflicts(reference):
             yield f"the list is not a prefix of the final one: {event}"
 
 
-def _check_model(reference, number, state, genesis):
-    close_index = reference.get_index("close", number)
-    candidates = {
-        update["member"]: update["fingerprint"]
-        for update in state["updates"]
-        if reference.get_revocation_index(update["member"], update["fingerprint"]) > close_index
-    }
+def _check_model(reference, number, state, genesis, masked):
+    close_index, candidates = reference.get_index("close", number), reference.get_input_set(number)
     manifest, parent_manifest = state["model"], reference.get_parent(number)
     excluded = {item["member"]: item["reason"] for item in state["excluded"]}
     if any(update["ledger_index"] > close_index for update in state["updates"]):
@@ -155,7 +153,9 @@ def _check_model(reference, number, state, genesis):
     if excluded.keys() - candidates.keys():
         yield f"the exclusions {excluded} are not all in the input set"
     # The load sends only well-formed payloads, so any other reason would drop a correct update.
-    if set(excluded.values()) - {*CONTENT_REASONS, "unreadable"}:
+    if number in masked.weights:
+        yield from masked.check_exclusions(number, excluded)
+    elif set(excluded.values()) - {*CONTENT_REASONS, "unreadable"}:
         yield f"the exclusions {excluded} reject a well-formed payload"
     usable = {member: fingerprint for member, fingerprint in candidates.items() if member not in excluded}
     if (manifest is not None) != (len(usable) >= genesis["min_updates"]):
@@ -163,17 +163,24 @@ def _check_model(reference, number, state, genesis):
     if manifest is None:
         return
     inputs = manifest["inputs"]
-    if sorted((item["member"], item["fingerprint"]) for item in inputs) != sorted(usable.items()):
+    if sorted(reference.list_inputs(number)) != sorted(usable.items()):
         yield f"the inputs are {[item['member'] for item in inputs]}, expected {list(usable)}"
         return
     if manifest["parent"] != parent_manifest["fingerprint"]:
         yield f"the parent is {manifest['parent']}, expected {parent_manifest['fingerprint']}"
-    if any(reference.get_erasure_index(number, member) < math.inf for member in candidates):
+    is_erased = any(reference.get_erasure_index(number, member) < math.inf for member in candidates)
+    if is_erased and number not in masked.weights:
         return
     stored = [parent_manifest["fingerprint"], manifest["fingerprint"], *candidates.values()]
     stored = list(map(reference.payloads.get, stored))
     if None in stored:
         yield "a payload is missing, so the model cannot be recomputed"
+        return
+    if number in masked.weights:
+        updates = {
+            member: item for member, item in zip(candidates, stored[2:], strict=True) if member in usable
+        }
+        yield from masked.check_model(number, manifest, *stored[:2], updates)
         return
     parent, model, *updates = map(payloads.decode_elements, stored)
     # Every difference from the parent is then float64, and only one at a time is in memory.
@@ -241,13 +248,15 @@ def _check_abort(reference, timeline, abort):
 def check_models(reference, timeline):
     """A model is the clipped mean of exactly the round's certified, unrevoked and valid updates."""
     genesis = reference.select("genesis")[-1].arguments
+    masked = MaskedRounds(reference, genesis["min_updates"])
     for number, state in sorted(reference.rounds.items()):
         is_aborted = number in reference.aborted_rounds and state["model"] is None
         for item in state["excluded"] if reference.has_fault_events else ():
             if item["reason"] == "unreadable":
                 yield from _check_unreadable_update(reference, timeline, number, item["member"], genesis)
         if number and state["state"] == "ended" and not is_aborted:
-            yield from (f"round {number}: {text}" for text in _check_model(reference, number, state, genesis))
+            texts = _check_model(reference, number, state, genesis, masked)
+            yield from (f"round {number}: {text}" for text in texts)
     for number, abort in reference.other_aborts.items():
         yield from (f"round {number}: {text}" for text in _check_abort(reference, timeline, abort))
     for event in reference.select("audit"):
@@ -304,9 +313,9 @@ def check_erasure(reference):
 def check_authenticity(reference):
     """Every certified update and revocation was sent by that member for that round, and no input twice."""
     input_rounds = {
-        item["fingerprint"]: number
+        fingerprint: number
         for number in sorted(reference.rounds, reverse=True)
-        for item in (reference.get_manifest(number) or {}).get("inputs", [])
+        for _, fingerprint in reference.list_inputs(number)
     }
     for key, update in reference.updates.items():
         if input_rounds.get(update["fingerprint"], math.inf) < key[0]:
@@ -334,7 +343,7 @@ def check_repair(reference):
 
 
 def check_power_loss(reference):
-    """After a power loss, every honest server has each shard, vote and block that it had acknowledged."""
+    """After a power loss, every honest server has each shard, vote, block and seed it acknowledged."""
     for event in reference.select("verify_acknowledgements"):
         if not event.succeeded or event.result["losses"]:
             yield f"an acknowledged write is missing: {event}"
@@ -427,7 +436,7 @@ def check_errors(reference):
 
 def check_history(events, payload_store, clock_skew=0.0):
     """Return the violations by check name. `clock_skew` bounds the difference of two clients' clocks."""
-    reference = Reference(events, payload_store)
+    reference = Reference(substitute_adapter_fingerprints(events), payload_store)
     timeline = Timeline(reference, clock_skew)
     checks = {
         "durability": check_durability(reference),
@@ -440,6 +449,7 @@ def check_history(events, payload_store, clock_skew=0.0):
         "authenticity": check_authenticity(reference),
         "repair": check_repair(reference),
         "confidentiality": check_confidentiality(reference),
+        "masks": check_masks(reference),
         "freshness": check_freshness(reference, timeline),
         "agreement": check_agreement(reference),
         "progress": check_progress(reference),

@@ -22,7 +22,14 @@ from fedvault.local_cluster.ports import reserve_ports
 SERVER_HOST = "127.0.0.2"
 # Limits a proxy's ports times the cluster's servers, to which its file descriptors are proportional.
 SERVER_PAIRS_PER_PROXY = 2000
+FIRST_INSPECTOR_INDEX = 200
 REPOSITORY = Path(__file__).parents[2]
+
+
+def get_organization_index(name):
+    """Return the last byte of the source address of member-N or inspector-N, less 1."""
+    kind, _, number = name.partition("-")
+    return int(number) + FIRST_INSPECTOR_INDEX * (kind == "inspector")
 
 
 class Relay(asyncio.Protocol):
@@ -140,7 +147,7 @@ class Proxies:
         """Start one proxy for `ports`, by server name. Each server listens behind it from its next start."""
         owners = []
         for process in self._cluster.select_processes(list(ports)):
-            owners.append((ports[process.name], self._cluster.members.index(process.member)))
+            owners.append((ports[process.name], get_organization_index(process.member)))
             self._cluster.add_processes(replace(process, address=f"{SERVER_HOST}:{ports[process.name]}"))
         command = [sys.executable, __file__, json.dumps(owners)]
         with self._lock:
@@ -163,7 +170,7 @@ class Proxies:
         with self._lock:
             self._partition = members, mode
             for proxy in self._processes:
-                print(json.dumps([list(map(self._cluster.members.index, members)), mode]), file=proxy.stdin)
+                print(json.dumps([list(map(get_organization_index, members)), mode]), file=proxy.stdin)
                 proxy.stdin.flush()
                 assert proxy.stdout.readline(), "a proxy exited"
 

@@ -11,9 +11,9 @@ from msgspec.structs import asdict
 from fedvault import Client
 from fedvault.client.ledger_reads import get_round_state
 from tests.cluster.harness import run_cli
-from tests.history.inspection import describe_abort, list_node_losses
+from tests.history.inspection import describe_abort, describe_masked_round, list_node_losses
 from tests.history.payloads import PayloadStore, encode_payload, list_markers
-from tests.history.recorder import Recorder
+from tests.history.recorder import Recorder, get_update_payload
 from tests.history.records import HistoryWriter
 
 READ_TIMEOUT_SECONDS = 120.0
@@ -24,6 +24,7 @@ ROUND_RECORD_KINDS = {
     "close",
     "exclusion",
     "model",
+    "failure",
     "evidence",
     "attestation_evidence",
     "partition_evidence",
@@ -32,13 +33,17 @@ ROUND_RECORD_KINDS = {
 
 def _read_round(recorder, store, round_number):
     state, _ = recorder.get_round(round_number)
+    if state and round_number and recorder.client.home.genesis.config.is_masked:
+        description = describe_masked_round(recorder.client.session.ledger, round_number)
+        for operation, arguments in recorder.client.run(description, READ_TIMEOUT_SECONDS):
+            recorder.writer.record_event(operation, arguments)
     for entry in state.updates if state else []:
         if entry.erased_index is not None:
             Recorder(recorder.client, recorder.writer, recorder.timeout).get_update(
                 round_number, entry.member
             )
         elif update := recorder.get_update(round_number, entry.member)[0]:
-            store.save(encode_payload(update.tensors))
+            store.save(get_update_payload(update))
     if state and state.model and (model := recorder.get_model(round_number)[0]):
         store.save(encode_payload(model.tensors))
     if state and state.state == "ended" and state.model is None:

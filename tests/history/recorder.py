@@ -3,7 +3,7 @@
 from functools import partial
 
 from tests.history.lineage import UNKNOWN
-from tests.history.payloads import compute_fingerprint, compute_json_digest, encode_payload
+from tests.history.payloads import PayloadStore, compute_fingerprint, compute_json_digest, encode_payload
 
 RETRYABLE_CODES = {"timeout", "no_quorum", "no_capacity", "unavailable"}
 
@@ -26,8 +26,12 @@ def _describe_model(model):
     }
 
 
+def get_update_payload(update):
+    return bytes(update.payload) if update.masking else encode_payload(update.tensors)
+
+
 def _describe_update(update):
-    return update.to_json() | {"content_hash": compute_fingerprint(encode_payload(update.tensors))}
+    return update.to_json() | {"content_hash": compute_fingerprint(get_update_payload(update))}
 
 
 def _describe_log(entries):
@@ -51,10 +55,13 @@ class Recorder:
 
         `true_parent`, which only the checker gets, is the round of the model that `tensors` start from.
         """
+        payload = encode_payload(tensors)
+        if self.client.home.genesis.config.is_masked:
+            PayloadStore(self.writer.directory).save(payload)
         arguments = {
             "round": round_number,
             "member": self.writer.client,
-            "fingerprint": compute_fingerprint(encode_payload(tensors)),
+            "fingerprint": compute_fingerprint(payload),
             "true_parent": true_parent,
             "parent": parent.round_number if parent else None,
             "skip_checks": skip_checks,

@@ -31,6 +31,8 @@ class Reference:
             for number, state in self.rounds.items()
             for update in state["updates"]
         }
+        claims = [event.arguments for event in self.select("masking")]
+        self.maskings = {(item["round"], item["member"]): item for item in claims}
         # A history is that of one task, whose log also has the records of the others.
         self.task = next((event.arguments["task"] for event in self.select("genesis")), "default")
         self.own_log = [
@@ -43,6 +45,7 @@ class Reference:
         self.update_rounds = defaultdict(list)
         for (number, member), update in sorted(self.updates.items()):
             self.update_rounds[member, update["fingerprint"]].append(number)
+        # It also has the organizations of lying inspectors.
         self.lying_members = {event.arguments["member"] for event in self.select("start_lying")}
         # On separate machines, other means than the injector cause the faults.
         self.has_fault_events = any(event.client == "injector" for event in events)
@@ -124,13 +127,31 @@ class Reference:
         ]
         return min(indexes, default=math.inf)
 
+    def get_input_set(self, round_number):
+        """Return the fingerprint of each update that was not revoked before the close, by member."""
+        close_index = self.get_index("close", round_number)
+        return {
+            update["member"]: update["fingerprint"]
+            for update in self.rounds[round_number]["updates"]
+            if self.get_revocation_index(update["member"], update["fingerprint"]) > close_index
+        }
+
+    def list_inputs(self, round_number):
+        """Return the member and fingerprint of each input of a model. A masked one has its adapter's."""
+        inputs = []
+        for item in (self.get_manifest(round_number) or {}).get("inputs", ()):
+            claims = self.maskings.get((round_number, item["member"]), {})
+            is_masked = claims.get("fingerprint") == item["fingerprint"]
+            inputs.append((item["member"], claims["adapter"] if is_masked else item["fingerprint"]))
+        return inputs
+
     def _list_revoked_inputs(self, round_number):
         """Return the revocation's index of each revoked input in the model's ancestry, by (round, member)."""
         return {
-            (number, item["member"]): index
+            (number, member): index
             for number in self.list_ancestors(round_number)
-            for item in (self.get_manifest(number) or {}).get("inputs", ())
-            if (index := self.get_revocation_index(item["member"], item["fingerprint"])) < math.inf
+            for member, fingerprint in self.list_inputs(number)
+            if (index := self.get_revocation_index(member, fingerprint)) < math.inf
         }
 
     def is_decided_input(self, round_number, member):

@@ -15,6 +15,7 @@ REQUIRED_OPERATIONS = {
     "former_readers": "open_rounds",
     "changes": "change",
     "audits": "audit_watch",
+    "masks": "masking",
     "erasure": "await_erasure",
     "power_loss": "verify_acknowledgements",
 }

@@ -28,6 +28,7 @@ from tests.history.power_loss import LyingPowerLossSystem, PowerLossInjector, Po
 from tests.history.proxy import run_proxies
 from tests.history.readback import audit_rounds, read_back, replay_rounds, scan_disks
 from tests.history.system import System
+from tests.support.masked_rounds import INSPECTORS, MASKED
 
 # Five slices, of which the last is shorter.
 DEFAULT_UPDATE_MEGABYTES = 0.6
@@ -68,6 +69,7 @@ class Scenario:
     has_power_loss: bool = False
     unsynced_roles: tuple[str, ...] = ()
     has_lifecycle: bool = False
+    is_masked: bool = False
 
     @property
     def needs_volumes(self):
@@ -82,6 +84,9 @@ class Scenario:
             "allow_erasure": self.allows_erasure,
             "aggregation": {"aggregators": "members"} if self.members_aggregate else {},
         }
+        settings["aggregation"] |= (
+            MASKED | {"inspectors": INSPECTORS} if self.is_masked else {"privacy": "plaintext"}
+        )
         if not self.lying_member_count:
             return settings
         # A narrow code lowers `member_cap`, which leaves honest nodes a part of the damage budget.

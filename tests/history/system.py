@@ -49,6 +49,7 @@ class System:
         self.processes = {process.name: process for process in cluster.select_processes()}
         self.clients, self.running, self.restart_times = {}, set(), {}
         self.damaged_nodes, self.lying_members, self._shards_at_kill = set(), [], {}
+        self.inspectors, self.lying_inspectors = list(cluster.genesis.config.active_inspectors), []
         self.executor, self.pending = ThreadPoolExecutor(8), []
         self.deleted_shards = set()
         self._observed_at, self._burst_interval = 0.0, None
@@ -135,7 +136,7 @@ class System:
         return nullcontext()
 
     def is_lying(self, name):
-        return self.processes[name].member in self.lying_members
+        return self.processes[name].member in (*self.lying_members, *self.lying_inspectors)
 
     def spawn_processes(self, names):
         self.cluster.start(*names, wait=False, environment=create_environment())

@@ -1,0 +1,142 @@
+"""The checks of masked rounds, from docs/masking.md and the plaintext that the load has sent.
+
+No check uses a mask or a seed: a model must be the mean of what the members had before they masked it.
+"""
+
+import dataclasses
+import math
+
+import numpy as np
+
+from tests.history import payloads
+from tests.support import independent_masking as rules
+
+
+def substitute_adapter_fingerprints(events):
+    """Return `events` with each certified masked update's fingerprint replaced by that of its adapter.
+
+    The load knows only the latter. A manifest is unchanged, as reads compare its digest. Each replacement is
+    for one round and member, so any other masked payload still fails a comparison.
+    """
+    claims = [event.arguments for event in events if event.operation == "masking"]
+    adapters = {(item["round"], item["member"], item["fingerprint"]): item["adapter"] for item in claims}
+
+    def substitute(round_number, update):
+        names = update.keys() & {"fingerprint", "content_hash"}
+        return update | {
+            name: adapters.get((round_number, update["member"], update[name]), update[name]) for name in names
+        }
+
+    def convert_event(event):
+        result = event.result
+        if event.succeeded and event.operation in ("submit", "get_update"):
+            result = substitute(result["round"], result)
+        elif event.succeeded and event.operation == "get_round":
+            result = result | {"updates": [substitute(result["round"], item) for item in result["updates"]]}
+        return dataclasses.replace(event, result=result)
+
+    return list(map(convert_event, events)) if adapters else events
+
+
+@dataclasses.dataclass
+class Decision:
+    """What the rules give for a round's well-formed updates."""
+
+    norms: dict
+    over_bound: list
+    growth: float
+
+
+class MaskedRounds:
+    """The decision that each round of `reference` should have, and the scalars that follow from them."""
+
+    def __init__(self, reference, min_updates):
+        self.reference, self.min_updates, self.decisions = reference, min_updates, {}
+        self.weights = {
+            event.arguments["round"]: event.arguments["weights"] for event in reference.select("masked_round")
+        }
+        for number in sorted(self.weights):
+            if reference.get_index("decision", number) < math.inf:
+                self.decisions[number] = self._decide_round(number)
+
+    def _decide_round(self, number):
+        reference = self.reference
+        claims = {
+            member: reference.maskings[number, member]
+            for member in reference.get_input_set(number)
+            if reference.get_index("exclusion", number, member) > reference.get_index("decision", number)
+        }
+        norms = {member: item["norm"] for member, item in claims.items()}
+        factors = {member: item["clip_factor"] for member, item in claims.items()}
+        parent = self.decisions.get(reference.get_parent(number)["round"])
+        growth = rules.compute_growth(norms, parent.norms if parent else {})
+        return Decision(norms, rules.list_over_bound(norms, factors, self.weights[number]), growth)
+
+    def _iterate_baselines(self, round_number):
+        """Yield each earlier baseline, the latest first, with the weights of the round that followed it."""
+        for number in range(round_number - 1, 0, -1):
+            if (restored := self.reference.restored_rounds.get(number)) is not None:
+                if restored in self.decisions:
+                    yield self.decisions[restored], self.weights[number + 1]
+                return
+            if (decision := self.decisions.get(number)) and len(decision.norms) >= self.min_updates:
+                yield decision, self.weights[number + 1]
+
+    def compute_bounds(self, number, element_count):
+        baseline = next(((item.norms, item.growth) for item, _ in self._iterate_baselines(number)), None)
+        return rules.compute_bounds(baseline, self.weights[number], 0.01 * math.sqrt(element_count))
+
+    def compute_last_clip_factor(self, number, member):
+        for decision, weights in self._iterate_baselines(number):
+            if member not in weights:
+                break
+            if norm := decision.norms.get(member):
+                return min(rules.compute_median_bound(member, decision.norms, weights) / norm, 1.0)
+        return 1.0
+
+    def check_exclusions(self, number, excluded):
+        """The load masks correctly, so no projection or seed gives a reason."""
+        reasons = {member: reason for member, reason in excluded.items() if reason != "unreadable"}
+        if reasons != (expected := dict.fromkeys(self.decisions[number].over_bound, "over_bound")):
+            yield f"the exclusions are {reasons}, expected {expected}"
+
+    def check_model(self, number, manifest, parent_payload, model_payload, update_payloads):
+        """`update_payloads` has the plaintext of each input, by member."""
+        parent, model = map(payloads.decode_elements, (parent_payload, model_payload))
+        tensor_sizes = [tensor.size for tensor in payloads.decode_tensors(parent_payload).values()]
+        scales = rules.compute_scales(parent, tensor_sizes, payloads.count_slice_elements(len(parent)))
+        weights, bounds = self.weights[number], self.compute_bounds(number, len(parent))
+        if manifest["norms"] != self.decisions[number].norms:
+            yield f"the norms are {manifest['norms']}, expected {self.decisions[number].norms}"
+        total, total_weight = np.zeros(len(parent)), 0
+        for item in manifest["inputs"]:
+            member, claims = item["member"], self.reference.maskings[number, item["member"]]
+            delta = (payloads.decode_elements(update_payloads[member]) - parent.astype(np.float64)) / scales
+            # Rounding up to 5 significant bits adds at most 1/16.
+            if not (norm := np.linalg.norm(delta)) * (1 - 1e-12) <= claims["norm"] <= norm * 17 / 16:
+                yield f"{member} declares norm={claims['norm']}, and its update has {norm}"
+            factor = bounds[member] / max(bounds[member], claims["norm"])
+            factor = min(factor, self.compute_last_clip_factor(number, member))
+            if (item["weight"], item["clip_factor"]) != (weights[member], factor):
+                yield f"the input is {item}, expected weight={weights[member]} and clip_factor={factor}"
+            total, total_weight = total + weights[member] * factor * delta, total_weight + weights[member]
+        # Each input's words and each code lose less than one unit. The rest is float32 rounding.
+        mean, unit = total / total_weight, rules.compute_step(bounds, weights) / total_weight
+        rounding = len(update_payloads) * unit
+        error = rounding + max(unit, (np.abs(mean).max() + rounding) / 32767) + np.abs(mean) * 2.0**-21
+        expected = parent + mean * scales
+        if not (np.abs(model - expected) <= error * scales + np.abs(expected) * 2.0**-23).all():
+            yield f"the model differs from the float64 mean by {np.abs(model - expected).max()}"
+
+
+def check_masks(reference):
+    """The signs of a masked update's stored words are independent of those of its change."""
+    for (number, member), claims in sorted(reference.maskings.items()):
+        fingerprints = claims["fingerprint"], claims["adapter"], reference.get_parent(number)["fingerprint"]
+        if None in (stored := list(map(reference.payloads.get, fingerprints))):
+            continue  # `durability` and `models` report a missing payload.
+        masked, update, parent = map(payloads.decode_elements, stored)
+        signs, limit = np.sign(update - parent), 7 * math.sqrt(len(parent))
+        # Under uniform words, the sum has a standard deviation of at most limit / 7.
+        if abs(float(signs @ np.sign(masked.view("<i4")))) > limit:
+            yield f"the stored words of {member} in round {number} correlate with its change"
