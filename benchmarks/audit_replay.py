@@ -1,11 +1,11 @@
 """Time `audit replay`, `export` and `verify` of a full-size round, against hashing its inputs on one core.
 
-    python -m benchmarks.audit_replay [--members 40] [--rule clipped_mean] [--workers N] [--directory DIR]
+    python -m benchmarks.audit_replay [--members 40] [--rule clipped_mean] [--privacy masked] [--workers N]
 
 Run it from the repository root; it needs 6 GB of disk. A local cluster runs one round, in which one update is
-scaled so that it is clipped. Each timed run is a new process, from its start to its exit. The CPU time is the
-command's, without the storage nodes'. `verify` reads the bundle from the page cache. The baseline hashes the
-same files from memory maps that are already faulted in, which is the fastest that one core can hash them.
+scaled so that it is clipped or excluded. Each timed run is a new process, from its start to its exit. The CPU
+time is the command's, without the storage nodes'. `verify` reads the bundle from the page cache. The baseline
+hashes the same files from memory maps that are already faulted in, which is the fastest that one core can.
 """
 
 import argparse
@@ -54,7 +54,7 @@ def time_command(arguments, fingerprint, worker_count=0):
     return seconds, usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1000
 
 
-def run_live_round(cluster_directory, member_count, rule, layout, connection):
+def run_live_round(cluster_directory, member_count, aggregation, layout, connection):
     """Send the auditor's home and the fingerprints, and keep the cluster until a message arrives."""
     from fedvault import Client
     from fedvault.adapters.writer import save_adapter
@@ -67,7 +67,7 @@ def run_live_round(cluster_directory, member_count, rule, layout, connection):
         {"name": f"member-{index:02}", "region": f"region-{index % 6}"} for index in range(member_count)
     ]
     with run_cluster(
-        cluster_directory, members, storage_nodes=4, model=model_directory, aggregation={"rule": rule}
+        cluster_directory, members, storage_nodes=4, model=model_directory, aggregation=aggregation
     ) as cluster:
         parent = cluster.get_client().get_model()
 
@@ -87,7 +87,8 @@ def run_live_round(cluster_directory, member_count, rule, layout, connection):
 def measure_commands(directory, options):
     # A child inherits its parent's peak memory, so the payloads must never be in this process.
     connection, child_connection = multiprocessing.Pipe()
-    arguments = (directory / "cluster", options.members, options.rule, options.layout, child_connection)
+    aggregation = {"rule": options.rule, "privacy": options.privacy}
+    arguments = (directory / "cluster", options.members, aggregation, options.layout, child_connection)
     process = multiprocessing.Process(target=run_live_round, args=arguments)
     process.start()
     child_connection.close()
@@ -121,6 +122,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--members", type=int, default=40)
     parser.add_argument("--rule", default="clipped_mean")
+    parser.add_argument("--privacy", choices=["masked", "plaintext"], default="plaintext")
     parser.add_argument("--layout", help="a layout file; by default the built-in 60 MB layout")
     parser.add_argument("--workers", type=int, default=0, help="by default, the commands' own default")
     parser.add_argument("--repeats", type=int, default=3)

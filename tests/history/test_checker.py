@@ -442,8 +442,8 @@ CORRUPTIONS = {
     "erasure": [keep_erased_shard],
     "power_loss": [lose_acknowledged_shard],
 }
-# These fail on a real observation instead of a corrupted history.
-CHECK_NAMES = {*CORRUPTIONS, "confidentiality", "former_readers"}
+# These fail on a real observation instead of a corrupted history. test_masked.py covers `masks`.
+CHECK_NAMES = {*CORRUPTIONS, "confidentiality", "former_readers", "masks"}
 
 
 @pytest.fixture
