@@ -54,7 +54,8 @@ async def describe_masked_round(ledger, round_number):
     """Return the operation and the arguments of an event for the round's trainers, and for each update."""
     state = await get_round_state(ledger, await ledger.read_barrier(), round_number)
     config = (await ledger.get_config(state.config_digest)).for_task(ledger.task)
-    events = [("masked_round", {"round": round_number, "weights": dict(config.weights)})]
+    weights = {name: config.weights[name] for name in config.trainers}
+    events = [("masked_round", {"round": round_number, "weights": weights})]
     for entry in state.updates:
         masking = (await ledger.get_record(entry.ledger_index)).record.signed.statement.masking
         claims = {

@@ -29,7 +29,7 @@ from tests.support import independent_masking as masking
 EPOCH, VIEW, HEIGHT, PARENT = range(4)
 RECORDS_ROOT, STATE_DIGEST, HISTORY_ROOT, NEXT_VALIDATORS, IS_TRAILER = range(6, 11)
 FIRST_INDEX = 4
-STATE_FIELD_COUNTS = 6, 15, 16, 17
+STATE_FIELD_COUNTS = 6, 15, 16, 19
 SEGMENT_ELEMENTS = 32768
 DTYPES = {"float32": ("F32", 4), "float16": ("F16", 2), "bfloat16": ("BF16", 2), "uint32": ("U32", 4)}
 # The types of changes that affect no weight, committee or aggregator key.

@@ -161,6 +161,14 @@ class ChainReplay:
             raise _convert_database_error(error) from error
         return None if row is None else bytes(row[0])
 
+    def _scan_values(self, prefix: bytes) -> dict[bytes, bytes]:
+        """The rest of such a key is UTF-8 text, which has no byte 0xFF."""
+        query = "SELECT key, value FROM entries WHERE key >= ? AND key < ?"
+        try:
+            return dict(self._database.execute(query, (prefix, prefix + b"\xff")))
+        except sqlite3.OperationalError as error:
+            raise _convert_database_error(error) from error
+
     def _store_writes(self, tables: Tables) -> None:
         try:
             self._database.executemany("REPLACE INTO entries VALUES (?, ?)", tables.writes.items())
@@ -203,7 +211,7 @@ class ChainReplay:
 
     def apply_block(self, block: Block) -> EndedRound | None:
         """Execute the next block, and return the task's round that it ends, if any."""
-        parent, tables = self.head, self._tables_type(self._read_value)
+        parent, tables = self.head, self._tables_type(self._read_value, self._scan_values)
         with run_check(Check.RULES, f"the committed block at height {block.header.height} is invalid"):
             self.head = execute_block(self._genesis, parent, block, tables)
         self.head.parent = None

@@ -25,7 +25,7 @@ from fedvault.ledger.ancestry import (
     trace_ancestry,
 )
 from fedvault.ledger.proofs import verify_state
-from fedvault.ledger.retractions import find_revoked_index, is_revocation_final, verify_revocations
+from fedvault.ledger.retractions import find_revoked_index, verify_revocations
 
 REVOCATION_WARNING = "an update was revoked"
 PROOF_ONLY_WARNING = "nothing was recomputed, as the export has no tensors"
@@ -118,7 +118,7 @@ def _list_revocations(
         own = entries_by_update.get((entry.member, entry.fingerprint), [])
         if (index := find_revoked_index(own, ended.state, entry)) is not None:
             reason = next((item.reason for item in own if item.ledger_index == index), "")
-            is_left_out = is_revocation_final(ended.state, entry)
+            is_left_out = ended.state.is_revocation_final(entry)
             revoked.append(RevocationReport(entry.member, index, is_left_out, reason))
     return revoked
 

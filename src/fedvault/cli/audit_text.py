@@ -78,7 +78,7 @@ def _format_round(report: RoundReport, task: str, is_proof_only: bool) -> Iterat
     cause = (
         "the exclusion of an input after the decision"
         if report.is_ended_by_exclusion
-        else "a proposal, a node's change or the upgrade"
+        else "a proposal, a node's change, a recovery or the upgrade"
     )
     inputs = f"{len(report.inputs)} {'masked ' * (report.privacy == 'masked')}inputs"
     summary = {

@@ -88,9 +88,6 @@ def find_revocation_index(entries: Iterable[RevocationEntry], member: str, finge
     return entry.ledger_index if entry else None
 
 
-is_revocation_final = RoundState.is_revocation_final
-
-
 def find_revoked_index(
     entries: Iterable[RevocationEntry], round_state: RoundState, entry: UpdateEntry
 ) -> int | None:
