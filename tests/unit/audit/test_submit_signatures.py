@@ -41,13 +41,14 @@ def reads_submit_key(function, visited):
 
 def test_every_rule_that_reads_a_submit_key_has_its_records_listed():
     """Governance changes submit keys, but only admin keys sign its records."""
+    listed = {
+        name for name in iterate_names(records.list_submit_signatures.__code__) if name.endswith("Record")
+    }
+    # A class pattern also matches the records that extend its class.
     expected = {
-        kind.__name__
+        next((base.__name__ for base in kind.__mro__ if base.__name__ in listed), kind.__name__)
         for rules in RULES_BY_VERSION.values()
         for kind, rule in rules.items()
         if not issubclass(kind, GovernanceRecord) and reads_submit_key(rule, set())
-    }
-    listed = {
-        name for name in iterate_names(records.list_submit_signatures.__code__) if name.endswith("Record")
     }
     assert listed == expected - RECORDS_OF_OTHER_KEYS
