@@ -86,7 +86,8 @@ def main():
             row = {"round": manifest.round_number, "loss": loss}
             row |= {"fedavg_loss": fedavg_losses[manifest.round_number], "norms": manifest.norms}
             row |= {"clip_factors": {item.member: item.clip_factor for item in manifest.inputs}}
-            print(json.dumps(row | {"excluded": {item.member: item.reason for item in manifest.excluded}}))
+            row |= {"excluded": {item.member: item.reason for item in manifest.excluded}}
+            print(json.dumps(row), flush=True)
 
 
 if __name__ == "__main__":

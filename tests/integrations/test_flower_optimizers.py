@@ -89,19 +89,35 @@ def test_change_outside_a_torch_optimizers_step_needs_confirmation(create_task, 
     assert_trained_from_parents(task, [1, 2])
 
 
-@pytest.mark.parametrize("create_optimizer", [HookedLookahead, MaskedOptimizer])
+@pytest.mark.parametrize(
+    "create_optimizer", [HookedLookahead, MaskedOptimizer, partial(torch.optim.Adagrad, lr=LEARNING_RATE)]
+)
 def test_other_optimizer_is_accepted_only_if_each_call_creates_it(create_task, create_optimizer):
-    task = create_task(last_round=5)
+    task, options = create_task(last_round=5), {"allow_unchecked_model": create_optimizer is MaskedOptimizer}
     with task.run_responding_peers():
         client = WrapperClient(task, create_optimizer, is_kept=False)
-        client.run_rounds(1)
+        client.run_rounds(1, **options)
         task.roll_back(0)
-        client.run_rounds(3)
+        client.run_rounds(3, **options)
         client.create_optimizer = lambda: client.used_optimizers[-1]
         with pytest.raises(InvalidInputError, match="from an earlier training call"):
             client.run_rounds(allow_unchecked_model=True)
     assert_trained_from_parents(task, [1, 3])
     assert task.client.get_round(4).updates == []
+
+
+def create_restored_lookahead(parameters):
+    optimizer = HookedLookahead(parameters)
+    optimizer.state |= {parameter: {"slow": torch.ones_like(parameter)} for parameter in parameters}
+    return optimizer
+
+
+@pytest.mark.parametrize("create_optimizer", [create_restored_lookahead, MaskedOptimizer])
+def test_other_optimizer_with_state_before_its_first_step_needs_confirmation(create_task, create_optimizer):
+    task = create_task(last_round=1)
+    with task.run_responding_peers(), pytest.raises(InvalidInputError, match="state before its first step"):
+        WrapperClient(task, create_optimizer, is_kept=False).run_rounds()
+    assert task.client.get_round(1).updates == []
 
 
 def test_state_is_cleared_only_on_the_calling_thread_and_only_once():

@@ -7,6 +7,7 @@ from functools import cache
 from typing import Any
 from weakref import WeakSet
 
+from torch.optim import Adagrad
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
 from fedvault.errors import InvalidInputError
@@ -51,10 +52,11 @@ def observe_steps(before_step: StepHook, after_step: StepHook = lambda optimizer
 
 
 @contextmanager
-def observe_optimizers(*, clears_state: bool) -> Iterator[None]:
+def observe_optimizers(*, clears_state: bool, allow_unchecked_model: bool = False) -> Iterator[None]:
     """Raise InvalidInputError if the body, one training call, reuses an optimizer that is not persistent.
 
-    With `clears_state`, the state of a persistent one is deleted before its first step.
+    With `clears_state`, the state of a persistent one is deleted before its first step. Another one
+    can get state from its constructor or from an earlier round, so any state needs `allow_unchecked_model`.
     """
     current = WeakSet[Any]()
 
@@ -68,6 +70,13 @@ def observe_optimizers(*, clears_state: bool) -> Iterator[None]:
             raise InvalidInputError(
                 f"{type(optimizer).__name__} is not Adam, AdamW or SGD, and is from an earlier training "
                 "call. Create it in each call, after loading the received arrays"
+            )
+        # Adagrad's constructor creates its sums of squared gradients.
+        elif optimizer.state and type(optimizer) is not Adagrad and not allow_unchecked_model:
+            raise InvalidInputError(
+                f"{type(optimizer).__name__} is not Adam, AdamW or SGD, and has state before its first step, "
+                "which can hold earlier weights. If each call creates it after loading the received arrays, "
+                "and loads no state into it, pass allow_unchecked_model=True"
             )
         current.add(optimizer)
         _used_optimizers.add(optimizer)

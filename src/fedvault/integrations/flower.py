@@ -156,7 +156,11 @@ class _FlowerMember:
         spec, observer = self._participant.spec, self._create_observer(start)
         with ExitStack() as stack:
             if _HAS_TORCH:
-                stack.enter_context(observe_optimizers(clears_state=clears_state))
+                stack.enter_context(
+                    observe_optimizers(
+                        clears_state=clears_state, allow_unchecked_model=self._allow_unchecked_model
+                    )
+                )
             if observer:
                 stack.enter_context(observer.observe_training())
             tensors = self._node.train(self._order_tensors(start), config)
@@ -202,7 +206,8 @@ def run_flower_client(
     `app_directory`, and the plan overrides all three. `timeout` bounds each wait, in seconds.
     `train_action` and `evaluate_action` are the names in `@app.train(name)` and `@app.evaluate(name)`.
     `allow_unchecked_model` accepts a client that trains no PeftModel on the calling thread, a quantization
-    that cannot be checked, another base config, and changes of the adapter outside an optimizer's step.
+    that cannot be checked, another base config, changes of the adapter outside an optimizer's step, and the
+    initial state of an optimizer other than Adam, AdamW or SGD.
     """
     check_metric_names(reported_metrics)
     node = FlowerNode(flower_client, node_config or {}, {"train": train_action, "evaluate": evaluate_action})
