@@ -39,6 +39,7 @@ def read_step_times(benchmark, start):
 
 STEPS = {
     "finished ReadInput": "read",
+    "finished ProjectInput": "projected",
     "started FetchSeeds": "complete",
     "started SubmitRecord": "signed",
     "finished FetchSeeds": "seeds",

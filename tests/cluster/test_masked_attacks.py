@@ -65,17 +65,16 @@ def test_announcement_with_another_challenge_excludes_no_update(shared_cluster, 
     cluster, names = shared_cluster, shared_cluster.list_names("aggregator")
     current = MaskedRound(cluster)
     with run_faulty(cluster, behaviors.hold_jobs, names, tmp_path):
-        (tmp_path / jobs.SumInputs.__name__).touch()
         update = current.craft_update(LIAR)
         record, protection = update.create_record(), update.statement.protection
         masking = replace(protection.masking, attempt=protection.masking.attempt + 1)
         update.change_statement(protection=replace(protection, masking=masking))
-        counts = {name: behaviors.count_finished_jobs(cluster, name, jobs.ReadInput) for name in names}
+        counts = {name: behaviors.count_finished_jobs(cluster, name, jobs.ProjectInput) for name in names}
         update.announce(list_holders(record.receipts))
         wait_until(
             lambda: (
                 sum(
-                    behaviors.count_finished_jobs(cluster, name, jobs.ReadInput) > counts[name]
+                    behaviors.count_finished_jobs(cluster, name, jobs.ProjectInput) > counts[name]
                     for name in names
                 )
                 >= 3

@@ -3,6 +3,7 @@
 | Step | Who | Until |
 | --- | --- | --- |
 | Read and measure | A partition's active machines; standbys as `standbys` says | The threshold agrees |
+| Project, if masked | The active machines; standbys after a conflict or timeout | The threshold agrees |
 | Sign the decision | The first committee | The ledger has a decision |
 | Fetch the seeds, if masked | Every machine | It has all of them |
 | Compute and attest | The first that have measured; all after a conflict or timeout | The threshold agrees |
@@ -215,9 +216,9 @@ class Coordinator:
 
     def _sign_measurements(self, slices: range) -> PartitionAttestation | None:
         """A decided round may lack those of its excluded inputs."""
-        view, partition = self.view, self.inputs.get_partition(slices)
-        if not (slices in self._measurements or partition.missing or self.is_decided):
-            rows = view.encode_measurements(partition.measurements)
+        view = self.view
+        if not (slices in self._measurements or self.is_decided) and self.inputs.is_complete(slices):
+            rows = view.encode_measurements(self.inputs.get_partition(slices).measurements)
             signature = self._sign(Tag.MEASUREMENTS, view.create_measurement_claim(slices, rows))
             self._measurements[slices] = PartitionAttestation(rows, signature)
         return self._measurements.get(slices)
@@ -287,6 +288,25 @@ class Coordinator:
             self._standbys.create_demand(self.view, item, item.slices in urgent, timers) for item in pending
         )
         yield from self.inputs.select_reads([item for item in demands if item], timers)
+
+    def _needs_projections(self, partition: Partition, timers: Timers) -> bool:
+        """A projection costs more than its read, so a standby waits until it is needed (journal/2091)."""
+        view = self.view
+        if view.state.decision or not self.inputs.get_partition(partition.slices).unprojected:
+            return False
+        demand = self._standbys.create_demand(view, partition, False, timers)
+        if demand and not demand.standby_rank:
+            return True
+        if not view.is_final:
+            return False
+        agreement = self.board.get_tally(partition).measurements
+        return (self._standbys.is_timed_out or agreement.has_conflict) and agreement.proof is None
+
+    def _list_projection_jobs(self, timers: Timers) -> list[jobs.ProjectInput]:
+        partitions = self.view.own_partitions
+        return self.inputs.select_projections(
+            item.slices for item in partitions if self._needs_projections(item, timers)
+        )
 
     def _create_compute_job(self, slices: range, decision: Manifest) -> jobs.ComputePartition | None:
         members, partition = [item.member for item in decision.inputs], self.inputs.get_partition(slices)
@@ -418,6 +438,7 @@ class Coordinator:
                 required.append(jobs.FetchDecision(view.state.decision.ledger_index))
         elif view.is_closed:
             required += self._list_decision_jobs()
+        required += self._list_projection_jobs(timers)
         work = [job for job in (*self._list_arithmetic_jobs(), *self._list_read_jobs(pending, timers)) if job]
         return Effects(required + work, reports, timers.deadline)
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple, TypeAlias
 
-from fedvault.coordination.jobs import ReadInput
+from fedvault.coordination.jobs import ProjectInput, ReadInput
 from fedvault.coordination.timers import Timers
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.masking import Masking
@@ -79,7 +79,8 @@ class PartitionInputs:
     """The inputs of one partition, by member.
 
     `measured` has the certified ones with a measurement, oldest first, and `missing` all other required ones.
-    `certified_queue` and `announced_queue` have those that wait for their first read.
+    `certified_queue` and `announced_queue` have those that wait for their first read. `unprojected` has the
+    valid masked ones whose measurement still lacks its projection.
     """
 
     measurements: dict[str, InputMeasurement] = field(default_factory=dict)
@@ -87,6 +88,7 @@ class PartitionInputs:
     missing: set[str] = field(default_factory=set)
     certified_queue: dict[str, None] = field(default_factory=dict)
     announced_queue: dict[str, None] = field(default_factory=dict)
+    unprojected: dict[str, None] = field(default_factory=dict)
 
 
 class InputTable:
@@ -175,6 +177,7 @@ class InputTable:
         for slices, partition in self._partitions.items():
             if self._statements.get(member) != statement:
                 partition.measurements.pop(member, None)
+                partition.unprojected.pop(member, None)
                 self._running.pop((member, slices, False), None)
             elif member in partition.measurements:
                 partition.measured.append(member)
@@ -194,6 +197,8 @@ class InputTable:
             return
         member, partition = job.statement.member, self.get_partition(job.slices)
         partition.measurements[member] = measurement
+        if job.statement.masking and not measurement.verdict:
+            partition.unprojected[member] = None
         if member in self._certified:
             partition.measured.append(member)
         if self._failing.pop((member, job.slices), None) and math.isfinite(self._outage_end_time):
@@ -202,6 +207,26 @@ class InputTable:
         for uses_peers in (False, True):
             self._running.pop((member, job.slices, uses_peers), None)
         self._update_queues(member, [job.slices])
+
+    def add_projection(self, statement: Statement, slices: range, projection: bytes) -> None:
+        """The challenge follows from `statement`, and an announced one may differ from the certified one."""
+        member, partition = statement.member, self.get_partition(slices)
+        if self._statements[member] == statement and member in partition.unprojected:
+            del partition.unprojected[member]
+            partition.measurements[member] = InputMeasurement(None, (), projection)
+
+    def is_complete(self, slices: range) -> bool:
+        """Return whether the partition has the whole measurement of each required input."""
+        partition = self.get_partition(slices)
+        return not partition.missing and self._members.isdisjoint(partition.unprojected)
+
+    def select_projections(self, partitions: Iterable[range]) -> list[ProjectInput]:
+        """One job has all the `partitions` of an update, because each job expands its matrix."""
+        by_member: dict[str, list[range]] = {}
+        for slices in partitions:
+            for member in filter(self._is_required, self.get_partition(slices).unprojected):
+                by_member.setdefault(member, []).append(slices)
+        return [ProjectInput(self._statements[member], tuple(items)) for member, items in by_member.items()]
 
     def add_read_failure(
         self, job: ReadInput, now: float, wait_seconds: float = 0.0, progress_seconds: float = 0.0

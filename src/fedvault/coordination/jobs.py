@@ -37,6 +37,17 @@ class ReadInput:
 
 
 @dataclass(frozen=True, slots=True)
+class ProjectInput:
+    """A job for one masked input, which has been read in `partitions` and is valid there.
+
+    Project each partition's slices under the challenge of `statement`: `add_projection`.
+    """
+
+    statement: Statement
+    partitions: tuple[range, ...]
+
+
+@dataclass(frozen=True, slots=True)
 class SumInputs:
     """A job for one partition.
 
@@ -113,6 +124,7 @@ class SubmitRecord:
 Job: TypeAlias = (
     LocateInput
     | ReadInput
+    | ProjectInput
     | SumInputs
     | FetchDecision
     | FetchSeeds

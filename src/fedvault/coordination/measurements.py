@@ -1,7 +1,7 @@
 """Combining the measurements of an input's slices and partitions. Their bounds change no result."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from fedvault.aggregation.outcome import Assessment
 from fedvault.formats.aggregator_requests import InputMeasurement
@@ -25,8 +25,6 @@ def combine_measurements(parts: Iterable[InputMeasurement]) -> InputMeasurement:
     for verdict in VERDICT_PRECEDENCE:
         if verdict in verdicts:
             return InputMeasurement(verdict)
-    if any(part.projection for part in parts):
-        return InputMeasurement(None, (), add_projections(part.projection for part in parts))
     values, terms = [value for part in parts for value in part.square_sum], []
     while term := math.fsum(values):
         terms.append(term)
@@ -39,6 +37,11 @@ def assess_input(parts: Iterable[InputMeasurement]) -> Assessment:
     return Assessment(math.sqrt(math.fsum(total.square_sum)), total.verdict)
 
 
-def assess_masked_input(parts: Iterable[InputMeasurement], masking: Masking) -> ExclusionReason | None:
-    total = combine_measurements(parts)
-    return total.verdict or (None if total.projection == masking.projection else "projection_mismatch")
+def assess_masked_input(parts: Sequence[InputMeasurement], masking: Masking) -> ExclusionReason | None:
+    if verdict := combine_measurements(parts).verdict:
+        return verdict
+    return (
+        None
+        if add_projections(part.projection for part in parts) == masking.projection
+        else "projection_mismatch"
+    )

@@ -13,13 +13,8 @@ from fedvault.runtime.tasks import cancel_tasks, gather_all
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.readers import Peers, create_reader
 from fedvault.services.aggregator.round_workers import RoundWorkers
-from fedvault.services.aggregator.worker_reads import (
-    ReadingWorkspace,
-    ReadOutcome,
-    ReadRequest,
-    ReadState,
-    UpdateTarget,
-)
+from fedvault.services.aggregator.worker_reads import ReadingWorkspace, ReadOutcome, ReadRequest, ReadState
+from fedvault.services.aggregator.workspace import UpdateKey
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.hashes import VerifiedTable
 
@@ -104,7 +99,7 @@ class BlobRead:
         indexes: Iterable[int],
         cipher: BlobCipher,
         fingerprint: bytes,
-        update: UpdateTarget | None,
+        update: UpdateKey | None,
         measurements: dict[int, InputMeasurement],
     ) -> dict[int, InputMeasurement]:
         """Give the workers the ascending `indexes` of `update`, or else of the parent; raise FedvaultError.

@@ -17,7 +17,6 @@ from fedvault.runtime.tasks import cancel_tasks
 from fedvault.services.aggregator.blob_reads import BlobRead, find_peers, update_holders
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.round_workers import RoundWorkers
-from fedvault.services.aggregator.worker_reads import UpdateTarget
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import InvalidBlobError, ShardHashError
 from fedvault.shards.geometry import Geometry
@@ -41,8 +40,7 @@ class _Batch:
 class _Update:
     """`batches` has the latest attempt for each partition's slices, from the holders and from the peers.
 
-    `measurements` has the slices that any attempt has read. Each statement has its own _Update, because a
-    projection depends on the statement's challenge, and an announced one may differ from the certified one.
+    `measurements` has the slices that any attempt has read.
     """
 
     source: BlobSource
@@ -119,9 +117,9 @@ class InputReader:
         batch.read = BlobRead(context, self._workers, update.source, peers, job.is_retry)
         batch.update_read()
         indexes = sorted(index for slices in batch.priorities for index in slices)
-        target = UpdateTarget.from_statement(statement)
+        key = statement.member, statement.fingerprint
         return await batch.read.read_slices(
-            indexes, update.cipher, statement.fingerprint, target, update.measurements
+            indexes, update.cipher, statement.fingerprint, key, update.measurements
         )
 
     def _join_batch(self, job: ReadInput, view: RoundView) -> _Batch:

@@ -5,6 +5,7 @@ import logging
 import math
 import time
 from collections.abc import Mapping
+from itertools import chain
 
 from fedvault.aggregation.outcome import get_multiplier
 from fedvault.aggregation.partitions import Machine
@@ -19,7 +20,8 @@ from fedvault.formats.requests import AnnounceUpdate
 from fedvault.formats.round_records import DecisionRecord, UpdateRecord
 from fedvault.formats.statements import Statement, StoredModel
 from fedvault.ledger.authorization import check_statement
-from fedvault.masking.seeds import verify_released_seeds
+from fedvault.masking.projection import add_projections
+from fedvault.masking.seeds import compute_challenge, verify_released_seeds
 from fedvault.remote.inspectors import fetch_released_seeds
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.transfers import TIMER_RESOLUTION_SECONDS
@@ -144,6 +146,16 @@ class RoundRunner:
         else:
             self.coordinator.inputs.add_measurement(job, measurement)
 
+    async def _project_input(self, job: jobs.ProjectInput) -> None:
+        key, masking = (job.statement.member, job.statement.fingerprint), job.statement.masking
+        assert masking, "a masked round takes only masked statements"
+        by_index = await self.workspace.project_update(
+            chain(*job.partitions), key, compute_challenge(*key, masking)
+        )
+        for slices in job.partitions:
+            projection = add_projections(by_index[index] for index in slices)
+            self.coordinator.inputs.add_projection(job.statement, slices, projection)
+
     def _get_multipliers(self, statements: tuple[Statement, ...]) -> dict[UpdateKey, float]:
         config = self.coordinator.view.round_config
         return {
@@ -203,6 +215,8 @@ class RoundRunner:
                 coordinator.inputs.add_certified(statement)
             case jobs.ReadInput():
                 await self._read_input(job)
+            case jobs.ProjectInput():
+                await self._project_input(job)
             case jobs.SumInputs(slices, _, added, removed):
                 changes = self._get_multipliers(added) | dict.fromkeys(self._get_multipliers(removed), 0.0)
                 await self.workspace.update_sum(slices, changes)

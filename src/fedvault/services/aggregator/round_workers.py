@@ -20,6 +20,8 @@ P = ParamSpec("P")
 # Each worker sends each holder its own request, which costs as much CPU time as 200 kB of its reply. So only
 # as many workers are used as have requests of about this size.
 TARGET_REQUEST_BYTES = 700_000
+# The slices of one projection are in memory together, also those from the disk.
+MAX_PROJECTED_SLICES = 16
 
 _workspace_ids = count()
 
@@ -124,6 +126,25 @@ class RoundWorkers:
                 for worker_index, indexes in self.split_slices(slices).items()
             )
         )
+
+    async def project_update(
+        self, indexes: Iterable[int], update: UpdateKey, challenge: bytes
+    ) -> dict[int, bytes]:
+        """Return the projection of each slice. A call expands the matrix once for all its slices."""
+        parts = await asyncio.gather(
+            *(
+                self.submit_call(
+                    worker_index,
+                    Workspace.project_update,
+                    part[start : start + MAX_PROJECTED_SLICES],
+                    update,
+                    challenge,
+                )
+                for worker_index, part in self.split_slices(indexes).items()
+                for start in range(0, len(part), MAX_PROJECTED_SLICES)
+            )
+        )
+        return {index: projection for part in parts for index, projection in part.items()}
 
     def close(self) -> None:
         for connection in self._connections:

@@ -15,8 +15,6 @@ from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.spec import AdapterSpec
-from fedvault.formats.statements import Statement
-from fedvault.masking.seeds import compute_challenge
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.shard_reader import BlobSource
 from fedvault.remote.transfers import Transfers
@@ -31,20 +29,6 @@ from fedvault.transfers.peer_health import PeerHealth
 from fedvault.transfers.scheduler import Source
 
 MAX_UNREPORTED_OBSERVATIONS = 1024
-# One projection covers this many of a read's slices, because each expands the update's matrix once.
-MAX_PROJECTED_SLICES = 12
-
-
-class UpdateTarget(NamedTuple):
-    """Under which key a Workspace keeps an update and, if it is masked, the challenge of its projection."""
-
-    key: UpdateKey
-    challenge: bytes | None
-
-    @classmethod
-    def from_statement(cls, statement: Statement) -> "UpdateTarget":
-        key, masking = (statement.member, statement.fingerprint), statement.masking
-        return cls(key, compute_challenge(*key, masking) if masking else None)
 
 
 class ReadRequest(NamedTuple):
@@ -52,7 +36,7 @@ class ReadRequest(NamedTuple):
 
     blob: Blob
     cipher: BlobCipher
-    update: UpdateTarget | None
+    update: UpdateKey | None
     peers: Peers | None
     is_retry: bool
 
@@ -181,7 +165,6 @@ class ReadingWorkspace(Workspace):
             failure = error.with_traceback(None)
         finally:
             del self._reads[read_id]
-        self._project_pending(request, measurements, 1)
         observations = list(self._worker.health.observations)
         self._worker.health.observations.clear()
         return ReadOutcome(measurements, failure, reader.request_time, observations)
@@ -195,23 +178,10 @@ class ReadingWorkspace(Workspace):
                 chunks = [select_stripe(shard, index) for shard in shards]
                 if request.update:
                     try:
-                        measurements[index] = self.add_update(
-                            index, request.update.key, request.cipher, chunks
-                        )
+                        measurements[index] = self.add_update(index, request.update, request.cipher, chunks)
                     except OSError as error:
                         raise _SpillError(str(error)) from error
                 else:
                     self.decode_parent(index, request.cipher, chunks)
                     measurements[index] = InputMeasurement(None)
                 await asyncio.sleep(0)
-            self._project_pending(request, measurements, MAX_PROJECTED_SLICES)
-
-    def _project_pending(
-        self, request: ReadRequest, measurements: dict[int, InputMeasurement], min_count: int
-    ) -> None:
-        """Complete the `measurements` of valid masked slices, if at least `min_count` lack a projection."""
-        if request.update is None or request.update.challenge is None:
-            return
-        indexes = [index for index, item in measurements.items() if not (item.verdict or item.projection)]
-        if len(indexes) >= min_count:
-            measurements.update(self.project_update(indexes, request.update.key, request.update.challenge))

@@ -156,7 +156,7 @@ class Workspace:
     ) -> InputMeasurement:
         """Decode, keep and measure a slice of an update with the round's shape.
 
-        The measurement of a valid masked slice is empty. `project_update` gives the real one.
+        The measurement of a valid masked slice is empty, because it is projected only on demand.
         """
         key = update, index
         try:
@@ -177,18 +177,13 @@ class Workspace:
     def _get_elements(self, update: UpdateKey, index: int) -> Array:
         return np.frombuffer(self._store.get((update, index)), self._input_dtype)
 
-    def project_update(
-        self, indexes: Sequence[int], update: UpdateKey, challenge: bytes
-    ) -> dict[int, InputMeasurement]:
-        """Measure valid slices of a masked update. Statements with one payload can differ in `challenge`."""
+    def project_update(self, indexes: Sequence[int], update: UpdateKey, challenge: bytes) -> dict[int, bytes]:
+        """Return the projection of each of those valid slices of a masked update."""
         slices = [
             (self._slice_layout.locate_elements(index).start, self._get_elements(update, index))
             for index in indexes
         ]
-        projections = project_each_slice(challenge, slices)
-        return {
-            index: InputMeasurement(None, (), item) for index, item in zip(indexes, projections, strict=True)
-        }
+        return dict(zip(indexes, project_each_slice(challenge, slices), strict=True))
 
     def update_sums(self, indexes: Iterable[int], changes: Mapping[UpdateKey, float]) -> None:
         """Give each update of `changes` that multiplier in the slices' sums. 0.0 removes it."""

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from fedvault.aggregation.partitions import Machine
-from fedvault.formats.aggregator_requests import InputMeasurement, RoundReport, SignedFailure
+from fedvault.formats.aggregator_requests import RoundReport, SignedFailure
 from fedvault.formats.encoding import Tag
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import open_task_group
@@ -24,7 +24,7 @@ from tests.support.consortium import get_key
 WORKSPACE_LIES = {
     "false_projections": (
         "project_update",
-        lambda result: dict.fromkeys(result, InputMeasurement(None, (), bytes([1]) * 1024)),
+        lambda result: dict.fromkeys(result, bytes([1]) * 1024),
     ),
     "wrong_sum": ("unmask_sum", lambda result: dataclasses.replace(result, elements=result.elements + 1)),
     "huge_square_sum": ("unmask_sum", lambda result: dataclasses.replace(result, square_sum=2**90)),

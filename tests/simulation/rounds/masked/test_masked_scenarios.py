@@ -3,8 +3,9 @@
 import pytest
 
 from fedvault.coordination import board, unmasking
+from fedvault.masking.seeds import compute_challenge
+from fedvault.services.aggregator import round_runner
 from fedvault.services.aggregator.slice_sums import MaskedSliceSum
-from fedvault.services.aggregator.worker_reads import UpdateTarget
 from tests.simulation.rounds.masked.scenario import (
     AGGREGATOR_KINDS,
     INSPECTOR_KINDS,
@@ -65,8 +66,8 @@ def test_round_fails_after_the_timeout_if_seeds_are_missing(scenario):
 
 
 def reuse_first_challenge():
-    targets, create_target = {}, UpdateTarget.from_statement
-    return lambda statement: targets.setdefault(statement.fingerprint, create_target(statement))
+    challenges = {}
+    return lambda *arguments: challenges.setdefault(arguments[1], compute_challenge(*arguments))
 
 
 def add_without_subtracting(slice_sum, terms):
@@ -85,8 +86,8 @@ def add_without_subtracting(slice_sum, terms):
             "wrong decision",
         ),
         (
-            UpdateTarget,
-            "from_statement",
+            round_runner,
+            "compute_challenge",
             reuse_first_challenge(),
             Scenario(trainers={0: "false_announcement"}),
             "wrong decision",
