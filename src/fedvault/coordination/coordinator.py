@@ -31,6 +31,7 @@ from fedvault.coordination import jobs
 from fedvault.coordination.board import ReportBoard
 from fedvault.coordination.inputs import InputTable
 from fedvault.coordination.outbox import Outbox
+from fedvault.coordination.previews import PreviewStore
 from fedvault.coordination.standbys import StandbyPolicy
 from fedvault.coordination.sums import RunningSum
 from fedvault.coordination.timers import Timers
@@ -91,7 +92,7 @@ class Coordinator:
         self._key, self.view = key, RoundView(genesis, machine, head)
         self.inputs = InputTable(self.view.slice_bytes)
         self.board, self._outbox = ReportBoard(self.view), Outbox()
-        self._standbys = StandbyPolicy()
+        self._standbys, self._previews = StandbyPolicy(), PreviewStore()
         # The ledger's decision or, before there is one, the candidate for the current inputs.
         self._decision: Manifest | None = None
         self._decision_digest, self._has_model = b"", False
@@ -130,6 +131,8 @@ class Coordinator:
         self._require_inputs()
 
     def add_report(self, sender: Machine, report: RoundReport) -> None:
+        if self.view.is_masked:
+            report = self._previews.restore_report(self.view, sender, report)
         self.board.add_report(sender, report)
         if sender in self.view.neighbors and sender != self.view.machine:
             if report.measured_count < self._standbys.get_count(sender):
@@ -426,7 +429,7 @@ class Coordinator:
             self._detect_overdue_partitions(timers)
         pending = [item for item in view.own_partitions if self._needs_measurements(item)]
         self._standbys.observe_progress(view, self.inputs, pending, timers)
-        reports = self._outbox.select_reports(view, self._create_report(failures), timers)
+        reports = self._outbox.select_reports(view, self._create_report(failures), self.inputs, timers)
         required: list[jobs.Job] = []
         if self.is_decided:
             required += self._list_exclusion_jobs()

@@ -80,7 +80,7 @@ class PartitionInputs:
 
     `measured` has the certified ones with a measurement, oldest first, and `missing` all other required ones.
     `certified_queue` and `announced_queue` have those that wait for their first read. `unprojected` has the
-    valid masked ones whose measurement still lacks its projection.
+    valid masked ones whose measurement still lacks its projection. `projections` has all that were added.
     """
 
     measurements: dict[str, InputMeasurement] = field(default_factory=dict)
@@ -89,6 +89,7 @@ class PartitionInputs:
     certified_queue: dict[str, None] = field(default_factory=dict)
     announced_queue: dict[str, None] = field(default_factory=dict)
     unprojected: dict[str, None] = field(default_factory=dict)
+    projections: list[bytes] = field(default_factory=list)
 
 
 class InputTable:
@@ -214,6 +215,7 @@ class InputTable:
         if self._statements[member] == statement and member in partition.unprojected:
             del partition.unprojected[member]
             partition.measurements[member] = InputMeasurement(None, (), projection)
+            partition.projections.append(projection)
 
     def is_complete(self, slices: range) -> bool:
         """Return whether the partition has the whole measurement of each required input."""

@@ -108,8 +108,11 @@ class RoundView:
         return self._inputs_digest + encode([measurements[member] for member in self.members])
 
     def decode_measurements(self, rows: bytes) -> list[InputMeasurement]:
-        """`rows` must be agreed, and so those of a correct machine."""
+        """Raise InvalidInputError for malformed `rows`. Agreed ones are those of a correct machine."""
         return decode(rows[len(self._inputs_digest) :], list[InputMeasurement])
+
+    def replace_measurements(self, rows: bytes, measurements: list[InputMeasurement]) -> bytes:
+        return rows[: len(self._inputs_digest)] + encode(measurements)
 
     def has_inputs_of(self, measurements: PartitionAttestation | AttestedRows) -> bool:
         return measurements.rows.startswith(self._inputs_digest)

@@ -7,7 +7,7 @@ from msgspec import Meta
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import MAX_AGGREGATOR_MACHINES, GroupKey
 from fedvault.formats.encoding import Name, Signature, Struct, Unsigned
-from fedvault.formats.masking import PROJECTION_BYTES
+from fedvault.formats.masking import PROJECTION_BYTES, Projection
 from fedvault.formats.model_requests import (
     GetModelTable,
     ReadInitialModel,
@@ -88,7 +88,8 @@ class RoundReport(RoundScoped, frozen=True, tag="round_report"):
     `decision_signature` has tag DECISION, and `signed_manifest` tag ATTESTATION. `holder_approvals` are the
     SUBSTITUTE_HOLDERS signatures for the counts 1, 2, and so on. The sender has measured at least
     `measured_count` inputs in all its active partitions. With `lacks_seeds`, its wait for the released seeds
-    has timed out. `signed_failure` has tag ROUND_FAILURE.
+    has timed out. `signed_failure` has tag ROUND_FAILURE. `previews` are projections, which the measurements
+    of later reports may name by their BLAKE3 hashes.
     """
 
     machine_index: Annotated[int, Meta(ge=0, lt=MAX_AGGREGATOR_MACHINES)]
@@ -99,6 +100,7 @@ class RoundReport(RoundScoped, frozen=True, tag="round_report"):
     measured_count: Unsigned = 0
     lacks_seeds: bool = False
     signed_failure: SignedFailure | None = None
+    previews: tuple[Projection, ...] = ()
 
 
 class ReadRetainedStripe(RoundScoped, frozen=True, tag="read_retained_stripe"):

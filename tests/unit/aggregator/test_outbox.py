@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from fedvault.coordination.inputs import InputTable
 from fedvault.coordination.outbox import MAX_RESEND_SECONDS, Outbox
 from fedvault.coordination.timers import Timers
 from fedvault.formats.aggregator_requests import (
@@ -29,6 +30,10 @@ def test_liar_that_keeps_changing_a_forwarded_proof_does_not_stop_the_repetition
         proof = AttestedRows(b"rows", (MemberSignature(liar.organization, bytes([step]) * 64),))
         partitions = measured, replace(forwarded, measurement_proof=proof), *others
         report = RoundReport(view.round.round_id, sender.machine_index, partitions)
-        if dict(outbox.select_reports(view, report, Timers(step / 2)))[receiver].partitions[0].measurements:
+        if (
+            dict(outbox.select_reports(view, report, InputTable(1), Timers(step / 2)))[receiver]
+            .partitions[0]
+            .measurements
+        ):
             send_times.append(step / 2)
     assert send_times == [0, MAX_RESEND_SECONDS, 2 * MAX_RESEND_SECONDS]
