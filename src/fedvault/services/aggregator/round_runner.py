@@ -31,7 +31,7 @@ from fedvault.services.aggregator.input_reader import InputReader
 from fedvault.services.aggregator.parents import ParentLoader
 from fedvault.services.aggregator.publication import ModelPublisher
 from fedvault.services.aggregator.round_workers import RoundWorkers
-from fedvault.services.aggregator.workspace import Formula, MaskedFormula, ModelSlice, UpdateKey, Workspace
+from fedvault.services.aggregator.workspace import Formula, MaskedFormula, ModelSlice, UpdateKey
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.hashes import VerifiedTable, compute_shard_root
@@ -193,8 +193,7 @@ class RoundRunner:
         await self._parent.load_slices(job.slices, self.coordinator.view)
         cipher, formula = await self._wait_for_model_cipher(), self._create_formula(job)
         results = await gather_all(
-            self.workspace.call_method(Workspace.compute_slice, index, cipher, formula)
-            for index in job.slices
+            self.workspace.compute_slice(index, cipher, formula) for index in job.slices
         )
         # Each revocation in a complete round outdates a candidate.
         self._results = {key: item for key, item in self._results.items() if key[0] == job.decision_digest}

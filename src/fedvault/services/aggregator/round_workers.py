@@ -11,7 +11,8 @@ from msgspec.structs import replace
 from fedvault.coordination.view import RoundView
 from fedvault.services.aggregator.worker_reads import ReadingWorkspace, WorkerState
 from fedvault.services.aggregator.workers import Worker
-from fedvault.services.aggregator.workspace import UpdateKey, Workspace
+from fedvault.services.aggregator.workspace import Formula, MaskedFormula, ModelSlice, UpdateKey, Workspace
+from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.geometry import Geometry
 
 R = TypeVar("R")
@@ -145,6 +146,17 @@ class RoundWorkers:
             )
         )
         return {index: projection for part in parts for index, projection in part.items()}
+
+    async def compute_slice(
+        self, index: int, cipher: BlobCipher, formula: Formula | MaskedFormula
+    ) -> ModelSlice:
+        """The masks need no update, so workers without slices expand them, if there are more of those."""
+        idle_indexes = sorted(set(range(len(self._workers))).difference(self._worker_indexes.values()))
+        if isinstance(formula, MaskedFormula) and 2 * len(idle_indexes) > len(self._workers):
+            worker_index = idle_indexes[index % len(idle_indexes)]
+            words = await self.submit_call(worker_index, Workspace.expand_masks, index, formula.masks)
+            formula = formula._replace(masks=(), expanded_masks=words)
+        return await self.call_method(Workspace.compute_slice, index, cipher, formula)
 
     def close(self) -> None:
         for connection in self._connections:

@@ -17,6 +17,7 @@ from fedvault.formats.statements import ExclusionReason
 from fedvault.masking.projection import project_each_slice
 from fedvault.masking.scales import SliceLayout
 from fedvault.masking.seeds import Mask
+from fedvault.masking.streams import Words, add_masks
 from fedvault.masking.sums import UnmaskedSlice, unmask_slice
 from fedvault.services.aggregator.slice_store import SliceStore
 from fedvault.services.aggregator.slice_sums import MaskedSliceSum, SliceSum, Term
@@ -56,12 +57,14 @@ class Formula(NamedTuple):
 class MaskedFormula(NamedTuple):
     """How a masked round's model follows from its inputs, each of which has the multiplier 1.
 
-    `masks` and `mean_step` are the arguments of `unmask_slice`.
+    `masks` and `mean_step` are the arguments of `unmask_slice`. For one slice, `expanded_masks` may have the
+    sum of further masks.
     """
 
     multipliers: Mapping[UpdateKey, float]
     masks: Sequence[Mask]
     mean_step: float
+    expanded_masks: Words | None = None
 
 
 class _DecodedStripe(NamedTuple):
@@ -211,8 +214,17 @@ class Workspace:
         self.update_sums([index], {**dict.fromkeys(summed, 0.0), **multipliers})
         return self._sums[index].values
 
+    def expand_masks(self, index: int, masks: Sequence[Mask]) -> Words:
+        """Return the sum of `masks` in any slice, also one of another worker."""
+        elements = self._slice_layout.locate_elements(index)
+        words = np.zeros(elements.stop - elements.start, np.uint32)
+        add_masks(words, index, masks)
+        return words
+
     def unmask_sum(self, index: int, formula: MaskedFormula) -> UnmaskedSlice:
         total = self._complete_sum(index, formula.multipliers)
+        if formula.expanded_masks is not None:
+            total = total + formula.expanded_masks
         return unmask_slice(
             self._slice_layout, index, self._parents[index], total, formula.masks, formula.mean_step
         )

@@ -8,13 +8,14 @@ from msgspec.structs import replace
 
 from fedvault.aggregation.partitions import Machine
 from fedvault.formats.aggregator_requests import RoundReport, SignedFailure
-from fedvault.formats.encoding import Tag
+from fedvault.formats.encoding import Tag, encode
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import open_task_group
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.slice_store import MemoryBudget
 from fedvault.services.aggregator.task_service import TaskService
 from fedvault.services.aggregator.worker_reads import WorkerState
+from fedvault.services.aggregator.workspace import Workspace
 from fedvault.transfers.link_limit import TrafficClass
 from fedvault.transfers.scheduler import UPLOAD
 from tests.simulation.rounds.masked.surroundings import MemoryLedgerClient, MemoryPool
@@ -35,10 +36,13 @@ WORKSPACE_LIES = {
 class LocalWorker:
     """A worker without a process. Like a real one, it starts its calls in the order of their submission."""
 
-    def __init__(self, pool, lie):
+    def __init__(self, pool, lie, counters):
+        self._counters = counters
         self._state, self._lie = WorkerState(lambda: pool, None, MemoryBudget(2**40), 0), lie
 
     def submit_call(self, function, *arguments):
+        if Workspace.project_update in arguments:
+            self._counters["projected slices"] += len(arguments[2])
         try:
             result = function(self._state, *arguments)
         except Exception as error:
@@ -70,7 +74,10 @@ class Aggregator:
             simulation.keyring,
             downloads,
             Transfers(pool, UPLOAD, health=downloads.health),
-            [LocalWorker(pool, WORKSPACE_LIES.get(kind))],
+            [
+                LocalWorker(pool, WORKSPACE_LIES.get(kind), simulation.counters)
+                for _ in range(simulation.scenario.worker_count)
+            ],
             Machine(name, 0),
             None,
             SimpleNamespace(load_model=lambda config: asyncio.sleep(0, simulation.initial_payload)),
@@ -80,6 +87,8 @@ class Aggregator:
     def _notify_peer(self, endpoint, message):
         if isinstance(message, RoundReport):
             view = self._service.runners[message.round_number].coordinator.view
+            if view.is_final and not view.state.decision:
+                self._simulation.final_report_sizes.append(len(encode(message)))
             if self._kind is None:
                 self._simulation.checker.check_report(self._name, message)
             elif self._kind == "failing" and view.is_masked and view.state.decision:

@@ -35,6 +35,8 @@ class Scenario:
     inspectors: dict = field(default_factory=dict)
     aggregators: dict = field(default_factory=dict)
     restarts: tuple = ()
+    down_seconds: tuple = (0.0, 2.0)
+    worker_count: int = 1
     max_delay_seconds: float = 0.05
     report_loss_rate: float = 0.0
     failure: str | None = None
@@ -70,6 +72,7 @@ def generate_scenario(seed):
             (generator.randrange(member_count), generator.choice(record_types))
             for _ in range(generator.randint(0, 3))
         ),
+        worker_count=generator.choice([1, 3]),
         max_delay_seconds=generator.choice([0.01, 0.1, 0.5]),
         report_loss_rate=generator.choice([0.0, 0.0, 0.2]),
         failure=failure,

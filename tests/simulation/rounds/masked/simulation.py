@@ -36,7 +36,6 @@ from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 # From a round's close to its end, besides the wait for missing seeds.
 MAX_ROUND_SECONDS = 120.0
-MAX_RESTART_SECONDS = 2.0
 EVIDENCE_SECONDS = 5.0
 
 
@@ -84,6 +83,8 @@ class Simulation:
         self.aggregator_kinds = {
             name: scenario.aggregators.get(index) for index, name in enumerate(self.names)
         }
+        # The bytes of each report from the time that a round's inputs are final until its decision.
+        self.final_report_sizes = []
         self.servers, self.nodes, self._restarts, self.close_to_end_seconds = {}, {}, {}, []
 
     def draw_delay(self):
@@ -118,7 +119,7 @@ class Simulation:
                 del self.servers[machine.public_key]
                 task.cancel()
             self.counters["restarts"] += 1
-            await asyncio.sleep(self.generator.uniform(0, MAX_RESTART_SECONDS))
+            await asyncio.sleep(self.generator.uniform(*self.scenario.down_seconds))
 
     def _start_servers(self):
         for node_id, node in self.genesis.config.nodes.items():

@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedvault.coordination import board, unmasking
+from fedvault.coordination import board, outbox, unmasking
 from fedvault.masking.seeds import compute_challenge
 from fedvault.services.aggregator import round_runner
 from fedvault.services.aggregator.slice_sums import MaskedSliceSum
@@ -24,6 +24,7 @@ GARBAGE = {
 SELECTIVE_RELEASE = Scenario(
     10, 2, 1, inspectors={0: "selective", 1: "selective", 2: "down"}, failure="missing_seed"
 )
+LOSSY = Scenario(10, 3, 1, report_loss_rate=0.5)
 
 
 def run_scenario(scenario, seed=0):
@@ -65,9 +66,30 @@ def test_round_fails_after_the_timeout_if_seeds_are_missing(scenario):
     run_scenario(scenario)
 
 
+def test_only_three_machines_project_a_slice_and_the_final_reports_are_short():
+    simulation = Simulation(Scenario(16, 1, 1, trainers={0: "absent"}, max_delay_seconds=0.01), 0).run()
+    assert simulation.counters["projected slices"] == 3 * 15
+    assert max(simulation.final_report_sizes) < 8 * 1024
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_standbys_project_soon_after_two_active_machines_stop_at_the_close(seed):
+    restarts = (0, "TimedCloseRecord"), (1, "TimedCloseRecord")
+    scenario = Scenario(5, 1, 1, {4: "absent"}, restarts=restarts, down_seconds=(1000, 1000))
+    assert Simulation(scenario, seed).run().close_to_end_seconds[1] < 2.0
+
+
+def test_round_survives_the_loss_of_half_of_the_reports():
+    run_scenario(LOSSY)
+
+
 def reuse_first_challenge():
     challenges = {}
     return lambda *arguments: challenges.setdefault(arguments[1], compute_challenge(*arguments))
+
+
+def abridge_every_report(view, report, previous, receiver, original=outbox._abridge_report):
+    return original(view, report, None, receiver)
 
 
 def add_without_subtracting(slice_sum, terms):
@@ -101,6 +123,7 @@ def add_without_subtracting(slice_sum, terms):
         ),
         (board.ReportBoard, "has_committee_without_seeds", lambda _: False, SELECTIVE_RELEASE, "no progress"),
         (unmasking, "SEED_TIMEOUT_SECONDS", 200.0, SELECTIVE_RELEASE, "too early"),
+        (outbox, "_abridge_report", abridge_every_report, LOSSY, "no progress"),
     ],
     ids=[
         "unchecked_sum",
@@ -109,6 +132,7 @@ def add_without_subtracting(slice_sum, terms):
         "no_subtraction",
         "own_seeds_only",
         "short_timeout",
+        "abridged_repetition",
     ],
 )
 def test_planted_masked_bug_is_caught(monkeypatch, owner, name, value, scenario, expected):
