@@ -7,6 +7,7 @@ waits for the unabridged repetition. So a lost or false preview costs only time.
 
 from collections import defaultdict
 from collections.abc import Callable, Container
+from contextlib import suppress
 
 from blake3 import blake3
 from msgspec.structs import replace
@@ -49,27 +50,32 @@ class PreviewStore:
     def __init__(self) -> None:
         self._projections: defaultdict[Machine, dict[bytes, bytes]] = defaultdict(dict)
 
-    def _add_previews(self, view: RoundView, sender: Machine, previews: tuple[bytes, ...]) -> None:
-        """A member has an announced and a certified statement at most."""
-        max_count = (
-            2 * len(view.round_config.trainers) * sum(sender in item.committee for item in view.partitions)
-        )
-        known = self._projections[sender]
-        known.update((blake3(item).digest(), item) for item in previews[: max(max_count - len(known), 0)])
-
     def _restore_measurements(
         self, view: RoundView, sender: Machine, item: PartitionReport
     ) -> PartitionReport:
-        known = self._projections[sender]
-        try:
-            return _map_projections(
-                view, item, lambda value: value if len(value) == PROJECTION_BYTES else known[value]
-            )
-        except (InvalidInputError, KeyError):
-            return replace(item, measurements=None)
+        """A digest restores 32 times its size, so the rows may have only one entry for each trainer."""
+        known, max_count = self._projections[sender], len(view.round_config.trainers)
+        with suppress(InvalidInputError, KeyError):
+            rows = item.measurements.rows if item.measurements else b""
+            if (
+                0 < len(rows) <= 2 * PROJECTION_BYTES * max_count
+                and len(view.decode_measurements(rows)) <= max_count
+            ):
+                return _map_projections(
+                    view, item, lambda value: value if len(value) == PROJECTION_BYTES else known[value]
+                )
+        return replace(item, measurements=None)
 
     def restore_report(self, view: RoundView, sender: Machine, report: RoundReport) -> RoundReport:
-        if report.previews:
-            self._add_previews(view, sender, report.previews)
-        partitions = tuple(self._restore_measurements(view, sender, item) for item in report.partitions)
-        return replace(report, partitions=partitions, previews=())
+        """Return `report` with only the sender's partitions, and without a digest."""
+        entitled = [item.slices for item in view.partitions if sender in item.committee]
+        # A trainer has at most an announced and a certified statement.
+        known, max_count = self._projections[sender], 2 * len(view.round_config.trainers) * len(entitled)
+        known.update(
+            (blake3(item).digest(), item) for item in report.previews[: max(max_count - len(known), 0)]
+        )
+        by_slices = {range(item.first_slice, item.end_slice): item for item in report.partitions}
+        partitions = (
+            self._restore_measurements(view, sender, by_slices[key]) for key in entitled if key in by_slices
+        )
+        return replace(report, partitions=tuple(partitions), previews=())

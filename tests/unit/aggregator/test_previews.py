@@ -58,6 +58,15 @@ def test_malformed_measurements_are_dropped():
     assert reports.deliver([malformed])[0].measurements is None
 
 
+def test_rows_with_more_digests_than_trainers_are_dropped():
+    reports = Reports()
+    attestation = reports.abridge().measurements
+    entries = reports.view.decode_measurements(attestation.rows)
+    rows = reports.view.replace_measurements(attestation.rows, [*entries, entries[-1]])
+    oversized = replace(reports.complete, measurements=replace(attestation, rows=rows))
+    assert reports.deliver([oversized], PROJECTIONS[:4])[0].measurements is None
+
+
 @pytest.mark.parametrize(("junk_count", "is_restored"), [(6, True), (7, False)])
 def test_sender_can_store_two_previews_for_each_trainer_and_partition(junk_count, is_restored):
     reports = Reports()
