@@ -11,7 +11,7 @@ from fedvault.masking.seeds import split_seeds
 from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
 from tests.support import faulty_aggregators as behaviors
 from tests.support.faulty_rounds import MANUAL_CLOSE
-from tests.support.faulty_servers import run_faulty
+from tests.support.faulty_servers import run_faulty, start_faulty
 from tests.support.masked_rounds import INSPECTORS, MASKED, MaskedRound, approve_any_norm
 from tests.support.masked_words import scale_words
 
@@ -64,26 +64,26 @@ def test_false_projection_is_excluded(shared_cluster):
 def test_announcement_with_another_challenge_excludes_no_update(shared_cluster, tmp_path):
     cluster, names = shared_cluster, shared_cluster.list_names("aggregator")
     current = MaskedRound(cluster)
-    with run_faulty(cluster, behaviors.hold_jobs, names, tmp_path):
-        update = current.craft_update(LIAR)
-        record, protection = update.create_record(), update.statement.protection
-        masking = replace(protection.masking, attempt=protection.masking.attempt + 1)
-        update.change_statement(protection=replace(protection, masking=masking))
-        counts = {name: behaviors.count_finished_jobs(cluster, name, jobs.ProjectInput) for name in names}
-        update.announce(list_holders(record.receipts))
-        wait_until(
-            lambda: (
-                sum(
-                    behaviors.count_finished_jobs(cluster, name, jobs.ProjectInput) > counts[name]
-                    for name in names
-                )
-                >= 3
+    start_faulty(cluster, behaviors.hold_jobs, names, tmp_path)
+    update = current.craft_update(LIAR)
+    record, protection = update.create_record(), update.statement.protection
+    masking = replace(protection.masking, attempt=protection.masking.attempt + 1)
+    update.change_statement(protection=replace(protection, masking=masking))
+    counts = {name: behaviors.count_finished_jobs(cluster, name, jobs.ProjectInput) for name in names}
+    update.announce(list_holders(record.receipts))
+    wait_until(
+        lambda: (
+            sum(
+                behaviors.count_finished_jobs(cluster, name, jobs.ProjectInput) > counts[name]
+                for name in names
             )
+            >= 3
         )
-        update.submit_record(record)
-        current.submit_others()
-        current.close()
-        current.check_model()
+    )
+    update.submit_record(record)
+    current.submit_others()
+    current.close()
+    current.check_model()
 
 
 def test_false_pair_seeds_change_no_sum(shared_cluster):

@@ -9,6 +9,7 @@ from fedvault.coordination import board, inputs, overdue, view
 from fedvault.coordination.coordinator import Coordinator
 from fedvault.coordination.measurements import assess_input
 from fedvault.coordination.tally import Agreement, Tally
+from fedvault.formats.config import LEDGER_VERSION
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import ExclusionRecord
 from fedvault.ledger import authorization, decisions, evidence, rules
@@ -109,7 +110,7 @@ MAJORITY_OF_ACTIVE = (
     ),
 )
 LATE_EXCLUSION_RULES = rules.RULES_BY_VERSION | {
-    3: rules.RULES_BY_VERSION[3] | {ExclusionRecord: accept_late_exclusion}
+    LEDGER_VERSION: rules.RULES_BY_VERSION[LEDGER_VERSION] | {ExclusionRecord: accept_late_exclusion}
 }
 
 PLANTED_BUGS = {
