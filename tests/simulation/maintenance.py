@@ -191,7 +191,12 @@ class Maintainer:
         return next((item for item in ledgers if item.head.digest == self.checker.head.digest), None)
 
     def _repair_node(self, name):
-        node_id = self._get_member(name).storage_nodes[0].node_id
+        """Lose a node of the member that has had a shard, if it has such a one."""
+        holders = {
+            item.node_id for record in self.checker.records for item in getattr(record, "receipts", ())
+        }
+        node_ids = [node.node_id for node in self._get_member(name).storage_nodes]
+        node_id = max(node_ids, key=holders.__contains__)
         yield from self._set_node_state(node_id, "lost")
         while True:
             ledger = self._find_current_ledger()

@@ -13,6 +13,7 @@ from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.replica import Replica
 from fedvault.consensus.restart import RestartProtocol
 from fedvault.consensus.settings import BACKGROUND_BYTES_PER_ROUND_BLOCK
+from fedvault.formats.config import LEDGER_VERSION
 from fedvault.formats.encoding import encode
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.state import RoundState
@@ -83,7 +84,8 @@ def replace_rule(record_type, rule):
     return (
         rules,
         "RULES_BY_VERSION",
-        rules.RULES_BY_VERSION | {3: rules.RULES_BY_VERSION[3] | {record_type: rule}},
+        rules.RULES_BY_VERSION
+        | {LEDGER_VERSION: rules.RULES_BY_VERSION[LEDGER_VERSION] | {record_type: rule}},
     )
 
 

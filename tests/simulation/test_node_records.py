@@ -8,7 +8,7 @@ import pytest
 from fedvault.formats.blobs import ReceiptClaim
 from fedvault.formats.encoding import Tag
 from fedvault.formats.records import get_record_kind
-from fedvault.ledger import node_states
+from fedvault.ledger import authorization, node_states
 from tests.simulation.scenario import Maintenance, Scenario, generate_scenario
 from tests.simulation.simulation import Simulation, use_hash_signatures
 
@@ -66,4 +66,6 @@ def test_disabled_rule_is_caught(name):
     with mock.patch.object(*patch), pytest.raises(AssertionError, match=expected):
         for seed in range(20):
             run_simulation(scenario, seed)
+    # The cache has the receipts that passed under the disabled rule.
+    authorization._get_valid_shard_indexes.cache_clear()
     run_simulation(scenario, seed)

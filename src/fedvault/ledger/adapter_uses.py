@@ -42,7 +42,7 @@ def put_use(tables: Tables, statement: Statement) -> FingerprintEntry:
 def mark_use(tables: Tables, member: str, fingerprint: bytes, **flags: bool) -> FingerprintEntry | None:
     """Set `flags` for the member's certified update with `fingerprint`, and return its adapter's row."""
     use = None
-    for item in (fingerprint, find_adapter_fingerprint(tables, member, fingerprint)):
+    for item in dict.fromkeys((fingerprint, find_adapter_fingerprint(tables, member, fingerprint))):
         if use := find_use(tables, member, item):
             tables.put(build_key(Table.FINGERPRINT, item, member), use := replace(use, **flags))
     return use
