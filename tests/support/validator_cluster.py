@@ -11,8 +11,8 @@ from tests.support.validator_homes import create_validator_homes
 
 
 class Cluster(ValidatorClient):
-    def __init__(self, stack, directory, settings):
-        consortium, options = create_validator_homes(stack, directory, 4)
+    def __init__(self, stack, directory, settings, **genesis_options):
+        consortium, options = create_validator_homes(stack, directory, 4, **genesis_options)
         self.stack, self.directory = stack, directory
         super().__init__(consortium)
         self.options, self.settings, self.tasks = options, settings, {}
@@ -44,7 +44,7 @@ class Cluster(ValidatorClient):
         assert self.ledger.head.state.round.number == head.state.round.number + 1
 
 
-def run_scenario(directory, scenario, settings=None):
+def run_scenario(directory, scenario, settings=None, **genesis_options):
     async def run(cluster):
         try:
             async with asyncio.timeout(240):
@@ -57,4 +57,4 @@ def run_scenario(directory, scenario, settings=None):
             await cluster.stop(*cluster.tasks)
 
     with ExitStack() as stack:
-        run_event_loop(run(Cluster(stack, directory, settings)))
+        run_event_loop(run(Cluster(stack, directory, settings, **genesis_options)))

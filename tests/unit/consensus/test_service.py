@@ -9,9 +9,11 @@ from msgspec.structs import replace
 from fedvault.consensus.settings import ReplicaSettings
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
-from fedvault.formats.blocks import Header
+from fedvault.formats.blocks import Header, RecordProof
 from fedvault.formats.governance import AddMember, SetState
+from fedvault.formats.masking import MaskedRound
 from fedvault.formats.round_records import EvidenceRecord
+from fedvault.network.pool import ConnectionPool
 from fedvault.services.validator.data_directory import DATABASE_NAME, write_recovery_request
 from fedvault.services.validator.service import run_validator
 from tests.support.consortium import create_member, get_key
@@ -35,7 +37,8 @@ def test_rounds_continue_without_one_validator_and_after_a_full_restart(tmp_path
     run_scenario(tmp_path, scenario, ReplicaSettings(votes_through_leader=votes_through_leader))
 
 
-def test_conflict_is_refused_only_with_committed_evidence(tmp_path):
+@pytest.mark.parametrize("privacy", ["plaintext", "masked"])
+def test_conflict_is_refused_only_with_committed_evidence(tmp_path, privacy):
     async def scenario(cluster):
         updates = [cluster.consortium.create_update(cluster.ledger.head, "member-01", i) for i in (0, 1)]
         first = await cluster.submit_record(0, updates[0])
@@ -47,7 +50,25 @@ def test_conflict_is_refused_only_with_committed_evidence(tmp_path):
         records = [record for block in cluster.ledger.store.blocks for record in block.records]
         assert sum(isinstance(record, EvidenceRecord) for record in records) == 1
 
-    run_scenario(tmp_path, scenario)
+    run_scenario(tmp_path, scenario, privacy=privacy)
+
+
+def test_inspector_reads_masked_rounds_and_submits_no_record(tmp_path):
+    async def scenario(cluster):
+        opened = cluster.ledger.head.state.masked_round
+        await cluster.run_round(0, 1, 2, 3)
+        head, pool = cluster.ledger.head, ConnectionPool(get_key("inspector-0", "inspector"))
+        query = requests.RunQuery(requests.MaskedRoundQuery(1), head.state.record_count)
+        update = requests.SubmitRecord(cluster.consortium.create_update(head, "member-00"), 0)
+        try:
+            answer = await pool.call(cluster.endpoints[0], query, MaskedRound | None, timeout=60)
+            with pytest.raises(RefusedError, match="may submit no record"):
+                await pool.call(cluster.endpoints[0], update, RecordProof, timeout=60)
+        finally:
+            await pool.close()
+        assert answer == replace(opened, decided_norms=head.state.masked_round.baseline) != opened
+
+    run_scenario(tmp_path, scenario, privacy="masked")
 
 
 def overwrite_bytes(path, offset):
