@@ -61,7 +61,7 @@ groups:
         expr: fedvault_problem{condition="disk_almost_full"}
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "An own validator or aggregator has under 1 GB free{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+        annotations: {summary: "An own server without shards has under 1 GB free{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultStorageAlmostFull
         expr: fedvault_problem{condition="storage_almost_full"}
         for: 10m
@@ -97,6 +97,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Too few aggregators are ready to certify a model{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultTooFewInspectors
+        expr: fedvault_problem{condition="too_few_inspectors"}
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Too few inspectors are ready to approve an update{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultBlobsUnreadable
         expr: fedvault_problem{condition="blobs_unreadable"}
         for: 2m
@@ -157,6 +162,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The auditors' results are over 3 rounds behind{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultRoundUnreplayed
+        expr: fedvault_problem{condition="round_unreplayed"}
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Nobody has replayed a masked round{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultClientKeyOutdated
         expr: fedvault_problem{condition="client_key_outdated"}
         for: 2m

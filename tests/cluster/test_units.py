@@ -90,6 +90,7 @@ def test_each_role_has_its_own_user_and_no_other_roles_key():
         "fedvault-validator": {"validator"},
         "fedvault-storage": {"storage-0"},
         "fedvault-aggregator": {"aggregator", "aggregator-decryption"},
+        "fedvault-inspector": {"inspector"},
         "fedvault-monitor": {"monitor"},
         "fedvault-auditor": {"client", "decryption"},
     }
@@ -148,6 +149,14 @@ def test_units_complete_a_round_with_only_their_credentials(create_cluster, tmp_
         wait_until(
             lambda: expected <= set(opener.open(f"{url.rstrip('/')}/metrics").read().decode().splitlines())
         )
+
+
+def test_inspectors_unit_completes_a_round_with_only_its_credential(create_cluster, tmp_path):
+    aggregation = {"privacy": "masked", "inspectors": [MEMBER], "accept_reading_inspectors": True}
+    cluster = create_cluster(aggregation=aggregation)
+    cluster.stop(f"{MEMBER}-inspector")
+    with run_unit(cluster, tmp_path, MEMBER, "fedvault-inspector.service"):
+        assert len(cluster.run_round().manifest.inputs) == 4
 
 
 def test_servers_without_a_unit_dump_no_memory(cluster):

@@ -11,15 +11,17 @@ from fedvault.client.api import Client
 from fedvault.client.session import Session, list_connection_key_names
 from fedvault.doctor.host_checks import HostWarning, check_congestion_control, check_host, check_own_addresses
 from fedvault.errors import FedvaultError
-from fedvault.formats.config import Config, Member, Organization
+from fedvault.formats.config import Config, Member
 from fedvault.formats.genesis import GenesisFile
+from fedvault.formats.governance import InspectorAccess
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.founding.ceremony import check_approvals
+from fedvault.governance.descriptions import describe_update_readers
 from fedvault.governance.key_history import find_history_gaps, list_unverified_auditors
 from fedvault.home.directory import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, read_json_file
-from fedvault.home.identity import list_decryption_keys, list_signing_keys
 from fedvault.ledger import risks
-from fedvault.ledger.governance_changes import get_organization
+from fedvault.ledger.governance_changes import get_organization, map_registered_keys
+from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.monitor.acknowledgement import write_acknowledgement
 from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.detection import assess_observation
@@ -102,11 +104,11 @@ def _check_file_owners(directory: Path) -> Iterator[Finding]:
         yield Finding("permissions", "error", message, f"As root, run chown -R {user_id} {directory}")
 
 
-def _check_registered_keys(home: Home, owner: Organization) -> Iterator[Finding]:
+def _check_registered_keys(home: Home, config: Config) -> Iterator[Finding]:
     """A machine needs only the keys of what it runs, so an absent key file is no finding."""
-    decryption_keys, outdated, present = list_decryption_keys(owner), [], []
-    for key_name, public_key in (list_signing_keys(owner) | decryption_keys).items():
-        if not home.get_key_path(key_name).exists():
+    owner, outdated, present = get_organization(config, home.name), [], []
+    for key_name, public_key in map_registered_keys(config, home.name).items():
+        if public_key is None or not home.get_key_path(key_name).exists():
             continue
         present.append(key_name)
         if public_key not in home.list_public_keys(key_name):
@@ -123,7 +125,7 @@ def _check_registered_keys(home: Home, owner: Organization) -> Iterator[Finding]
 
 def _check_home(session: Session, head: Head) -> Iterator[Finding]:
     home, config = session.home, head.config
-    yield from _check_registered_keys(home, get_organization(config, home.name))
+    yield from _check_registered_keys(home, config)
     needs_model = home.name in config.aggregators and home.get_key_path("aggregator").exists()
     if (
         needs_model
@@ -139,6 +141,11 @@ def check_risks(config: Config) -> Iterator[Finding]:
         if (exposure := risks.compute_exposure(task_config)).members:
             fix = f"Use `fedvault governance propose`: {risks.suggest_private_settings(task_config)}"
             yield Finding("privacy", "warning", risks.describe_risk(exposure), fix)
+        names = map_reading_inspectors(config).keys() & config.active_inspectors.keys()
+        for name in sorted(names) if task_config.is_masked else ():
+            message = risks.describe_risk(InspectorAccess(task_config.task.name, name))
+            fix = f"Propose a neutral inspector with `--add FILE --remove-inspector {name}`"
+            yield Finding("privacy", "warning", message, fix)
     for code in dict.fromkeys((*config.earlier_codes, config.storage.code)):
         redundancy = risks.compute_redundancy(config, code)
         if redundancy.missing_shards or not redundancy.member_losses:
@@ -200,6 +207,11 @@ def _list_passed_checks(observation: Observation, findings: Sequence[Finding]) -
         "ledger": f"a quorum confirms height {head.header.height}",
         "servers": f"the {len(observation.own_probes)} own servers are ready",
         "reachability": f"all {len(probes)} servers are ready",
+        "privacy": "; ".join(
+            f"updates{describe_task(item.task.name)} are {item.rounds.privacy}, and read by "
+            f"{describe_update_readers(item)}"
+            for item in head.config.list_tasks()
+        ),
         "storage": f"all {blobs.status.blob_count if blobs else 0:,} blobs have their shards",
     }
     reported = {finding.check for finding in findings}

@@ -10,6 +10,7 @@ from fedvault.formats.round_ids import DEFAULT_TASK, describe_task, split_round_
 from fedvault.ledger.former_readers import list_reading_members
 from fedvault.ledger.governance import get_open_proposals
 from fedvault.ledger.governance_changes import Organization
+from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.ledger.notable_changes import iterate_new_readers, list_identity_changes, list_task_readers
 from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.observation import Baseline, Observation
@@ -95,6 +96,7 @@ def detect_new_readers(observation: Observation) -> Iterator[Finding]:
     names |= {item.name for item in config.auditors} - {item.name for item in previous.auditors}
     names |= _list_former_readers(config) - _list_former_readers(previous) - known
     names |= {item.member for item in config.former_readers if item not in previous.former_readers} - known
+    names |= map_reading_inspectors(config).keys() - map_reading_inspectors(previous).keys()
     for name in sorted(names):
         fix = f"If `fedvault ledger log` shows a proposal that you expected, run {ACKNOWLEDGE_COMMAND}"
         yield Condition.NEW_READER.create_finding(

@@ -4,7 +4,13 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import get_args
 
-from fedvault.monitor import ancestry_detectors, change_detectors, round_detectors, server_detectors
+from fedvault.monitor import (
+    ancestry_detectors,
+    change_detectors,
+    masking_detectors,
+    round_detectors,
+    server_detectors,
+)
 from fedvault.monitor.conditions import Condition, Finding, Level
 from fedvault.monitor.observation import Observation, UnknownValueError
 
@@ -31,6 +37,7 @@ DETECTORS: dict[Callable[[Observation], Iterable[Finding]], tuple[Condition, ...
         Condition.TOO_FEW_NODES,
         Condition.TOO_FEW_AGGREGATORS,
     ),
+    masking_detectors.detect_inspector_shortage: (Condition.TOO_FEW_INSPECTORS,),
     server_detectors.detect_missing_shards: (Condition.BLOBS_UNREADABLE, Condition.BLOBS_DEGRADED),
     server_detectors.detect_parity_failures: (Condition.PARITY_CHECK_FAILED,),
     round_detectors.detect_overdue_rounds: (Condition.ROUND_OVERDUE,),
@@ -40,6 +47,7 @@ DETECTORS: dict[Callable[[Observation], Iterable[Finding]], tuple[Condition, ...
     change_detectors.detect_readable_exclusions: (Condition.EXCLUSION_UNCONFIRMED,),
     ancestry_detectors.detect_retracted_models: (Condition.INPUT_REVOKED, Condition.MODEL_RETRACTED),
     round_detectors.detect_audit_lag: (Condition.AUDIT_LAGGING,),
+    masking_detectors.detect_unreplayed_rounds: (Condition.ROUND_UNREPLAYED,),
     change_detectors.detect_outdated_client_key: (Condition.CLIENT_KEY_OUTDATED,),
     change_detectors.detect_open_proposals: (Condition.PROPOSAL_OPEN,),
     change_detectors.detect_key_changes: (Condition.OWN_KEY_CHANGED, Condition.PEER_KEY_CHANGED),

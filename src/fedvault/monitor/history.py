@@ -21,6 +21,7 @@ from fedvault.formats.round_ids import RoundId
 from fedvault.formats.round_records import RevocationRecord
 from fedvault.monitor.observation import RoundSummary
 from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.remote.task_history import find_first_masked_round
 from fedvault.runtime.tasks import gather_all, run_with_timeout
 
 T = TypeVar("T")
@@ -57,6 +58,7 @@ class History:
         self._tasks_record_count = -1
         self._notable_changes: tuple[int, list[NotableChange]] = -1, []
         self._tags: dict[str, tuple[int, dict[str, int]]] = {}
+        self._first_masked_rounds: dict[str, int] = {}
         self._recent_audits: dict[str, tuple[int, list[results.Audit]]] = {}
         self._reports: _CachedReports | None = None
         self._reasons: dict[int, str] = {}
@@ -120,6 +122,14 @@ class History:
             audits = await list_audits(self._ledger, head, task, range(end_round)[-MAX_QUERIED_ROUNDS:])
             self._recent_audits[task] = head.state.record_count, audits
         return audits
+
+    async def find_first_masked_round(self, head: Head) -> int | None:
+        """Return None while the task is plaintext."""
+        if not head.round_config.is_masked:
+            return None
+        if (task := head.state.task) not in self._first_masked_rounds:
+            self._first_masked_rounds[task] = await find_first_masked_round(self._ledger, head, 1)
+        return self._first_masked_rounds[task]
 
     async def get_tags(self, head: Head) -> dict[str, int]:
         """Return the round of each of the task's tags."""

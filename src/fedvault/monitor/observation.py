@@ -57,6 +57,7 @@ class TaskObservation:
     remaining_seconds: float | None = None
     ended_rounds: list[RoundSummary] | None = None
     recent_audits: list[results.Audit] | None = None
+    first_masked_round: int | None = None
 
     @property
     def name(self) -> str:

@@ -35,6 +35,7 @@ from fedvault.remote.status_probes import (
     ServerEntry,
     fetch_head,
     list_servers,
+    list_serving_entries,
     probe_servers,
 )
 from fedvault.runtime.files import create_directory, create_empty_file
@@ -211,6 +212,7 @@ class Observer:
                 self._fetch_remaining_seconds(head),
                 self._fetch_field("ended_rounds", rounds, errors),
                 self._fetch_field("recent_audits", self.history.list_recent_audits(head), errors),
+                self._fetch_field("first_masked_round", self.history.find_first_masked_round(head), errors),
             ),
         )
 
@@ -230,9 +232,9 @@ class Observer:
                 )
         return models
 
-    async def _observe_servers(self, config: Config) -> tuple[list[Probe], BlobCount | None]:
-        probes = await self._probe(list_servers(config))
-        return probes, await self._blob_counter.get_count(config, probes, self._count_timeout)
+    async def _observe_servers(self, head: Head) -> tuple[list[Probe], BlobCount | None]:
+        probes = await self._probe(list_serving_entries(head))
+        return probes, await self._blob_counter.get_count(head.config, probes, self._count_timeout)
 
     async def _fetch_observation(self) -> Observation:
         errors: dict[str, str] = {}
@@ -243,7 +245,7 @@ class Observer:
         confirmed_time = self._update_confirmed_time(has_quorum)
         observation = Observation(time.time(), self.session.home.name, head, has_quorum, confirmed_time, [])
         if not has_quorum:
-            probes = await self._probe(list_servers(head.config))
+            probes = await self._probe(list_serving_entries(head))
             observation = replace(observation, probes=probes, errors=errors)
             return _add_refusal(observation, await self._probe_rekeyed_validators(probes))
         (
@@ -254,7 +256,7 @@ class Observer:
             unreachable,
             (evidence, baseline, changes),
         ) = await asyncio.gather(
-            self._observe_servers(head.config),
+            self._observe_servers(head),
             gather_all(self._observe_task(item, errors) for item in head.list_tasks()),
             self._fetch_field("models", self._observe_models(head), errors),
             self._probe_lost_nodes(head.config),

@@ -115,6 +115,7 @@ class Pages:
             render_curves(reports if observation.has_quorum else None),
             round_sections.render_tags(head, tags if observation.has_quorum else None),
             round_sections.render_rollbacks(name, head.state.rollbacks, reasons),
+            server_sections.render_privacy(observation, head),
             server_sections.render_servers(observation),
             create_element(
                 "div",

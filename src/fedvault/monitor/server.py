@@ -88,7 +88,7 @@ class _Routes:
         ]
         is_ready = True
         if short_name:
-            findings = [item for item in findings if item.subject == f"{observation.viewer}-{short_name}"]
+            findings = [item for item in findings if item.subject in {probe.server.name for probe in probes}]
             is_ready = [probe.state for probe in probes] == ["ready"]
         return _create_json_response({"findings": [*map(asdict, findings)]}, is_ready and not findings)
 

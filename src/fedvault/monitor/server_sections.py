@@ -1,4 +1,4 @@
-"""The status page's sections about servers, the store and evidence."""
+"""The status page's sections about servers, privacy, the store and evidence."""
 
 from collections.abc import Sequence
 from xml.etree.ElementTree import Element
@@ -7,6 +7,8 @@ from rich.filesize import decimal
 
 from fedvault.client.results import Evidence
 from fedvault.formats.round_ids import describe_task
+from fedvault.governance.descriptions import describe_update_readers
+from fedvault.ledger.heads import Head
 from fedvault.monitor.change_detectors import describe_evidence
 from fedvault.monitor.elements import (
     Content,
@@ -46,11 +48,14 @@ def render_servers(observation: Observation) -> Element:
     if observation.access_error:
         return create_section("servers", "Servers", create_note("Unknown: they refuse this home."))
     config, rows = observation.head.config, []
-    for region in sorted({member.region for member in config.members if member.state != "removed"}):
+    roles = {"storage": "Storage", "validator": "Validators", "aggregator": "Aggregators"}
+    regions = {member.region for member in config.members if member.state != "removed"}
+    if inspectors := observation.select_probes("inspector"):
+        roles["inspector"] = "Inspectors"
+    for region in sorted(regions.union(probe.server.region for probe in inspectors)):
         probes = [probe for probe in observation.probes if probe.server.region == region]
         counts = [
-            _render_ready_count([probe for probe in probes if probe.server.role == role])
-            for role in ("storage", "validator", "aggregator")
+            _render_ready_count([probe for probe in probes if probe.server.role == role]) for role in roles
         ]
         failures = [text for probe in probes if (text := describe_failure(probe))]
         failures += [
@@ -76,8 +81,22 @@ def render_servers(observation: Observation) -> Element:
                 names,
             )
         )
-    headers = ["Region", "Storage", "Validators", "Aggregators", "Used", "Free", "Not in service"]
+    headers = ["Region", *roles.values(), "Used", "Free", "Not in service"]
     return create_section("servers", "Servers", create_table(headers, rows))
+
+
+def render_privacy(observation: Observation, head: Head) -> Element:
+    """Say who can read the updates of the current round of the task that `head` selects."""
+    if not observation.has_quorum:
+        return create_section("privacy", "Privacy", create_note(UNKNOWN_TEXT))
+    config = head.round_config
+    lines = [f"Updates are {config.rounds.privacy}. Who can read them: {describe_update_readers(config)}."]
+    if config.is_masked:
+        lines.append(
+            f"Inspectors: {', '.join(config.active_inspectors)}. "
+            f"Replayer: {config.rounds.replayer or 'none is named'}."
+        )
+    return create_section("privacy", "Privacy", *(create_element("p", line) for line in lines))
 
 
 def render_storage(observation: Observation) -> Element:

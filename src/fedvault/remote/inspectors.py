@@ -16,7 +16,8 @@ from fedvault.formats.inspector_requests import GetInvestigatedSeeds, GetRelease
 from fedvault.formats.masking import Masking, SeedList
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import MemberSignature, SignedStatement, Statement
-from fedvault.ledger.heads import Head
+from fedvault.formats.thresholds import compute_majority
+from fedvault.ledger.inspector_endpoints import get_pinned_endpoint
 from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.seeds import hash_seeds, is_release_valid, list_released_seeds
 from fedvault.network.pool import ConnectionPool
@@ -39,29 +40,10 @@ def _is_refusal(outcome: object) -> bool:
     return isinstance(outcome, RefusedError | InvalidInputError)
 
 
-def _get_pinned_endpoint(config: Config, round_config: Config, name: str) -> Endpoint:
-    """Return the key that `round_config` pins, at the inspector's address in the current `config`."""
-    pinned, current = round_config.active_inspectors[name].endpoint, config.active_inspectors.get(name)
-    return Endpoint(address=current.endpoint.address, public_key=pinned.public_key) if current else pinned
-
-
-def find_serving_endpoint(head: Head, name: str) -> Endpoint | None:
-    """Return where an inspector listens. It keeps a replaced key until a masked round pins the new one."""
-    if (current := head.config.active_inspectors.get(name)) is None:
-        return None
-    tasks = sorted(
-        (item.task for item in head.state.masked_rounds),
-        key=lambda task: head.state.current_rounds[task].open_height,
-    )
-    if tasks and name in head.round_configs[tasks[-1]].active_inspectors:
-        return _get_pinned_endpoint(head.config, head.round_configs[tasks[-1]], name)
-    return current.endpoint
-
-
 def _list_seed_sources(ledger: LedgerClient, round_config: Config) -> list[tuple[str, Endpoint]]:
     """Seeds are verified by their hashes, so an inspector may also send them under a newer key."""
     names, current = round_config.active_inspectors, ledger.shared.head.config.active_inspectors
-    pinned = [(name, _get_pinned_endpoint(ledger.shared.head.config, round_config, name)) for name in names]
+    pinned = [(name, get_pinned_endpoint(ledger.shared.head.config, round_config, name)) for name in names]
     return list(dict.fromkeys(pinned + [(name, current[name].endpoint) for name in names if name in current]))
 
 
@@ -103,7 +85,7 @@ async def collect_approvals(
     """
     request, claim = InspectUpdate(signed, seeds), signed.statement.inspection_claim
     inspectors, consortium_id = round_config.active_inspectors, ledger.genesis.consortium_id
-    required_count = len(inspectors) // 2 + 1
+    required_count = compute_majority(len(inspectors))
     approvals: dict[str, bytes] = {}
     refusals: dict[str, FedvaultError] = {}
     is_settled = asyncio.Event()
@@ -111,7 +93,7 @@ async def collect_approvals(
     async def request_approval(name: str) -> None:
         delay = MIN_RETRY_SECONDS
         while not is_settled.is_set():
-            endpoint = _get_pinned_endpoint(ledger.shared.head.config, round_config, name)
+            endpoint = get_pinned_endpoint(ledger.shared.head.config, round_config, name)
             try:
                 signature = await pool.call(endpoint, request, Signature, timeout=ATTEMPT_SECONDS)
                 if not is_signature_valid(

@@ -3,16 +3,20 @@
 import time
 from collections.abc import Iterable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import DEFAULT_TASK, Config, Endpoint
 from fedvault.formats.requests import GetStatus, Status
+from fedvault.ledger.heads import ChainHead
+from fedvault.ledger.inspector_endpoints import find_serving_endpoint
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import gather_all, run_with_timeout
 
 PROBE_TIMEOUT_SECONDS = 3.0
+# The region shown for an inspector that no member runs.
+NEUTRAL_REGION = "neutral"
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,7 +30,7 @@ class ServerEntry:
     @property
     def short_name(self) -> str:
         """The ROLE of `fedvault serve`."""
-        return self.name.removeprefix(f"{self.member}-")
+        return self.role if self.role == "inspector" else self.name.removeprefix(f"{self.member}-")
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,7 +71,20 @@ def list_servers(config: Config) -> list[ServerEntry]:
         servers += [
             ServerEntry(name, role, member.name, member.region, endpoint) for name, role, endpoint in entries
         ]
+    for name, inspector in config.active_inspectors.items():
+        region = owner.region if (owner := config.members_by_name.get(name)) else NEUTRAL_REGION
+        servers.append(ServerEntry(inspector.process_name, "inspector", name, region, inspector.endpoint))
     return servers
+
+
+def list_serving_entries(head: ChainHead) -> list[ServerEntry]:
+    """Return `list_servers` with the key under which each inspector serves, which may be a replaced one."""
+    return [
+        replace(item, endpoint=endpoint)
+        if item.role == "inspector" and (endpoint := find_serving_endpoint(head, item.member))
+        else item
+        for item in list_servers(head.config)
+    ]
 
 
 async def probe_servers(

@@ -1,9 +1,10 @@
-"""What the ledger's state no longer has: the finished tasks, and the proposal that created a task."""
+"""What the ledger's state no longer has: finished tasks, and a task's proposal and first masked round."""
 
 from fedvault.errors import RefusedError
 from fedvault.formats.governance import ApprovalRecord, ProposalRecord
+from fedvault.formats.masking import MaskedRound, MaskedRoundQuery
 from fedvault.formats.requests import FinishedTasksQuery
-from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id
 from fedvault.formats.state import FinishedTask, RoundState
 from fedvault.remote.ledger_client import Head, LedgerClient
 
@@ -27,3 +28,16 @@ async def fetch_creation_digest(ledger: LedgerClient, first_round: RoundState) -
     # In a block, no governance record follows the one that opens a round.
     records = [record for record in block.records if isinstance(record, ProposalRecord | ApprovalRecord)]
     return records[-1].proposal.compute_digest()
+
+
+async def find_first_masked_round(ledger: LedgerClient, head: Head, first_round: int) -> int:
+    """Return that number from `first_round` on, or the current round's. No plaintext round follows it."""
+    low, high = first_round, head.state.round.number
+    while low < high:
+        middle = (low + high) // 2
+        query = MaskedRoundQuery(build_round_id(head.state.task, middle))
+        if await ledger.run_query(query, MaskedRound | None, head):
+            high = middle
+        else:
+            low = middle + 1
+    return low

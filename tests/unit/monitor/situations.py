@@ -42,8 +42,8 @@ def observe_revoked_model(ledger_index):
 class Situation(Scenario):
     """7 healthy members. `probes` has changes of a server's Probe or Status, by name; None if it is down."""
 
-    def __init__(self):
-        super().__init__()
+    def __init__(self, **options):
+        super().__init__(**options)
         self.baseline = Baseline(self.state.record_count, self.config)
         self.probes, self.fields, self.task_fields, self.audits = {}, {}, {}, []
 
@@ -61,6 +61,7 @@ class Situation(Scenario):
             "remaining_seconds": 300.0,
             "ended_rounds": [],
             "recent_audits": self.audits,
+            "first_masked_round": 1,
         } | self.task_fields
         observation = Observation(
             now,
@@ -134,6 +135,11 @@ class Situation(Scenario):
         )
         self.audits.append(results.Audit(round_number, auditor, result, "", self.state.record_count - 1))
 
+    def run_rounds(self, round_count, idle_seconds=0):
+        for _ in range(round_count):
+            self.run_round()
+        self.fields["time"] = self.state.last_close_ms / 1000 + idle_seconds
+
     def add_evidence(self, member):
         evidence = results.Evidence("conflicting_updates", member, 1, self.state.record_count)
         self.fields["evidence"] = [evidence]
@@ -183,6 +189,11 @@ SITUATIONS = {
         "default",
         Condition.PEER_DOWN,
     ),
+    Condition.TOO_FEW_INSPECTORS: (
+        stop_servers("inspector-0", "inspector-2"),
+        "default",
+        Condition.PEER_DOWN,
+    ),
     Condition.BLOBS_UNREADABLE: (set_fields(blobs=create_blob_count(70, 67)), None, Condition.BLOBS_DEGRADED),
     Condition.BLOBS_DEGRADED: (set_fields(blobs=create_blob_count(70, 0)), None),
     Condition.PARITY_CHECK_FAILED: (set_fields(blobs=create_blob_count(0, 0, [UNPROVEN_NODE])), NODE),
@@ -204,6 +215,7 @@ SITUATIONS = {
     Condition.INPUT_REVOKED: (set_fields(models=[observe_revoked_model(2**30)]), "default"),
     Condition.MODEL_RETRACTED: (set_fields(models=[observe_revoked_model(-1)]), "default"),
     Condition.AUDIT_LAGGING: (lambda situation: situation.audit_first_round("confirmed", 5), "default"),
+    Condition.ROUND_UNREPLAYED: (lambda situation: situation.run_rounds(4), "default"),
     Condition.CLIENT_KEY_OUTDATED: (set_fields(is_client_key_outdated=True), None),
     Condition.PROPOSAL_OPEN: (
         lambda situation: situation.commit(situation.create_proposal(SetWeight(PEER, 2))),
@@ -223,6 +235,7 @@ SITUATIONS = {
 
 
 def observe_condition(condition):
-    situation = Situation()
+    is_masked = condition in (Condition.TOO_FEW_INSPECTORS, Condition.ROUND_UNREPLAYED)
+    situation = Situation(privacy="masked") if is_masked else Situation()
     SITUATIONS[condition][0](situation)
     return situation.observe()

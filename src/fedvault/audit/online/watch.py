@@ -33,14 +33,13 @@ from fedvault.formats.audits import (
     AuditResult,
 )
 from fedvault.formats.encoding import Tag, shorten_text
-from fedvault.formats.masking import MaskedRound
 from fedvault.formats.records import Record
-from fedvault.formats.requests import MaskedRoundQuery
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.state import State
 from fedvault.ledger.audits import get_auditor_keys, get_rollback_prefix, list_model_disputes
 from fedvault.ledger.retractions import find_rollback_index
-from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.remote.ledger_client import Head
+from fedvault.remote.task_history import find_first_masked_round
 from fedvault.runtime.tasks import wait_at_most
 
 T = TypeVar("T")
@@ -121,19 +120,6 @@ def _get_own_key(session: Session, head: Head) -> bytes:
     return public_key
 
 
-async def _find_first_masked_round(ledger: LedgerClient, head: Head, first_round: int) -> int:
-    """Return that number from `first_round` on, or the current round's. No plaintext round follows it."""
-    low, high = first_round, head.state.round.number
-    while low < high:
-        middle = (low + high) // 2
-        query = MaskedRoundQuery(build_round_id(head.state.task, middle))
-        if await ledger.run_query(query, MaskedRound | None, head):
-            high = middle
-        else:
-            low = middle + 1
-    return low
-
-
 async def sign_result(session: Session, task: str, round_number: int, finding: Finding) -> results.Audit:
     """Return the auditor's result that is in force once `finding` has been submitted."""
     public_key = _get_own_key(session, await session.ledger.read_barrier())
@@ -206,7 +192,7 @@ class Watcher:
                 if name in head.config.members_by_name:
                     if not task_head.round_config.is_masked:
                         continue
-                    first_round = await _find_first_masked_round(self._ledger, task_head, first_round)
+                    first_round = await find_first_masked_round(self._ledger, task_head, first_round)
                 rounds = range(first_round, task_head.state.round.number)
                 audits = await list_audits(self._ledger, head, task, rounds)
                 own = [item for item in audits if item.auditor == name]

@@ -22,9 +22,9 @@ from fedvault.formats.round_ids import RoundId, split_round_id
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.ledger.authorization import check_round_open, check_sender
 from fedvault.ledger.heads import Head
+from fedvault.ledger.inspector_endpoints import find_serving_endpoint
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Call, Server
-from fedvault.remote.inspectors import find_serving_endpoint
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.buffers import retain_freed_memory
 from fedvault.runtime.tasks import open_task_group
