@@ -7,12 +7,13 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from fedvault.adapters.base_model import get_base_digest, get_base_name
 from fedvault.client.api import Client
 from fedvault.client.session import Session, list_connection_key_names
 from fedvault.doctor.host_checks import HostWarning, check_congestion_control, check_host, check_own_addresses
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Member
-from fedvault.formats.genesis import GenesisFile
+from fedvault.formats.genesis import Genesis, GenesisFile
 from fedvault.formats.governance import InspectorAccess
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.founding.ceremony import check_approvals
@@ -136,6 +137,15 @@ def _check_home(session: Session, head: Head) -> Iterator[Finding]:
         yield Finding("model 0", "error", "the aggregator cannot publish model 0", fix)
 
 
+def _check_base_models(genesis: Genesis, config: Config) -> Iterator[Finding]:
+    for task_config in config.list_tasks():
+        spec, task = genesis.get_definition(task_config).spec, task_config.task
+        if (name := get_base_name(spec)[0]) and not get_base_digest(spec) and task.state != "finished":
+            message = f"the base model {name!r}{describe_task(task.name)} has no pinned digest"
+            fix = "Confirm each trainer's checkpoint with the founders, or create a task with --base-model"
+            yield Finding("base model", "warning", message, fix)
+
+
 def check_risks(config: Config) -> Iterator[Finding]:
     for task_config in config.list_tasks():
         if (exposure := risks.compute_exposure(task_config)).members:
@@ -208,8 +218,8 @@ def _list_passed_checks(observation: Observation, findings: Sequence[Finding]) -
         "servers": f"the {len(observation.own_probes)} own servers are ready",
         "reachability": f"all {len(probes)} servers are ready",
         "privacy": "; ".join(
-            f"updates{describe_task(item.task.name)} are {item.rounds.privacy}, and read by "
-            f"{describe_update_readers(item)}"
+            f"updates{describe_task(item.task.name)} are {item.rounds.privacy} "
+            f"(readers: {describe_update_readers(item)})"
             for item in head.config.list_tasks()
         ),
         "storage": f"all {blobs.status.blob_count if blobs else 0:,} blobs have their shards",
@@ -229,6 +239,7 @@ async def _check_consortium(session: Session, timeout: float, acknowledges: bool
     async with start_tasks(check_own_addresses(own_addresses, resolver)) as (address_check,):
         if observation.has_quorum:
             findings += [*_check_home(session, head), *check_risks(head.config)]
+            findings += _check_base_models(session.genesis, head.config)
         if observation.has_quorum and head.config.version > 1:
             findings += await _check_history(session, head, timeout / 4)
         findings += map(_create_host_finding, await address_check)

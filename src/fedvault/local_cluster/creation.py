@@ -21,12 +21,12 @@ from fedvault.home.identity import (
 from fedvault.ledger.config_rules import MIN_VALIDATOR_COUNT
 from fedvault.local_cluster.directory import AUDITOR_NAME, CLUSTER_FILE_NAME, ClusterDirectory, Process
 from fedvault.local_cluster.ports import HOST, MAX_PORT_COUNT
+from fedvault.remote.status_probes import NEUTRAL_REGION
 from fedvault.runtime.files import populate_directory
 from fedvault.services.owner_marker import UNUSED_KEY_FILE_NAME, DirectoryOwner, write_marker
 
 REGION_COUNT = 6
 DEFAULT_STORAGE_NODE_COUNT = 4
-NEUTRAL_REGION = "neutral"
 
 
 def create_default_settings(member_count: int, trainer_count: int = 0) -> ConsortiumSettings:
