@@ -2,8 +2,8 @@
 
 from fedvault.errors import RefusedError
 from fedvault.formats.governance import ApprovalRecord, ProposalRecord
-from fedvault.formats.masking import MaskedRound, MaskedRoundQuery
-from fedvault.formats.requests import FinishedTasksQuery
+from fedvault.formats.masking import MaskedRound
+from fedvault.formats.requests import FinishedTasksQuery, MaskedRoundQuery
 from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id
 from fedvault.formats.state import FinishedTask, RoundState
 from fedvault.remote.ledger_client import Head, LedgerClient
