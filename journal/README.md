@@ -19,6 +19,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2010 Ledger version 4](2010-ledger-version-4.md) | The state pins a masked round, and validators recompute its decision. Over f lost logs with a recovery end it. | Holds |
 | [2011 Votes that outlived their cause](2011-votes-that-outlived-their-cause.md) | Close votes sign the round's resumes, and loss votes their period. Evidence may name its keys. | Holds |
 | [2030 One approvals rule](2030-one-approvals-rule.md) | A proposal that adds a grant to a task, or changes its trainers, needs two thirds of its participants. | Holds |
+| [2050 An inspector expands in processes](2050-an-inspector-expands-in-processes.md) | Worker processes take the oldest update's jobs first. Threads were 8 times slower. | Holds |
+| [2051 What an inspector stores](2051-what-an-inspector-stores.md) | One append-only file for each round has its seeds, challenges and release. | Holds |
 
 ## Ledger
 
