@@ -89,8 +89,11 @@ class Simulation:
             self.aggregators.append(machine)
 
     def rank_nodes(self, header):
-        arguments = self.genesis.config, self.genesis.consortium_id, header.round_number
-        ranking = rank_model_nodes(*arguments) if header.is_model else rank_nodes(*arguments, header.member)
+        config, number = self.genesis.config, header.round_number
+        if header.is_model:
+            ranking = rank_model_nodes(config, self.genesis.consortium_id, number)
+        else:
+            ranking = rank_nodes(config, self.consortium.placement_id, number, header.member)
         return [self.nodes[node_id] for node_id in ranking]
 
     def write_trace(self, *parts):
