@@ -22,8 +22,8 @@ from fedvault.runtime.tasks import set_stage
 if TYPE_CHECKING:
     from fedvault.masking.rounds import MaskParameters
 
-# With more threads, the kernels mostly wait for memory and for the interpreter lock.
-MAX_THREAD_COUNT = 8
+# With more threads, the kernels mostly wait for the interpreter lock.
+MAX_THREAD_COUNT = 4
 
 
 @dataclass(frozen=True, slots=True)
