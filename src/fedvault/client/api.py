@@ -2,6 +2,7 @@
 
 import asyncio
 import atexit
+import dataclasses
 import os
 import threading
 import time
@@ -31,7 +32,7 @@ from fedvault.client import (
     tasks,
     training_rounds,
 )
-from fedvault.client.kept_updates import UpdateKeeper
+from fedvault.client.pending_updates import read_pending_update
 from fedvault.client.session import Session
 from fedvault.client.stage_log import run_with_stage_log
 from fedvault.client.unchecked_submission import submit_unchecked_update
@@ -39,10 +40,12 @@ from fedvault.client.updates import NewUpdate, Origin, list_version_1_fingerprin
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.config import Positive
 from fedvault.formats.encoding import Unsigned
-from fedvault.formats.round_ids import DEFAULT_TASK
+from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id
 from fedvault.formats.statements import MAX_REFERENCE_BYTES
 from fedvault.home.directory import Home
+from fedvault.home.outbox import remove_outdated_updates
 from fedvault.home.training_log import TrainingLog
+from fedvault.home.upgraded_submissions import convert_pending_directory, convert_submission_files
 from fedvault.ledger.config_rules import check_name
 from fedvault.runtime.arguments import Adapter, RoundNumber, TorchModule, check_arguments
 from fedvault.runtime.dates import Date, convert_date
@@ -156,7 +159,7 @@ class Client:
             await self.session.close()
             await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
             if head := self.session.ledger.find_head():
-                UpdateKeeper(self.session).remove_outdated_update(head.state.round)
+                remove_outdated_updates(self.home, head.state.round)
 
         if os.getpid() != self._process_id:
             return
@@ -259,6 +262,8 @@ class Client:
     ) -> results.Certificate:
         """Return the certificate once `adapter` is saved. A retry with the same adapter is safe.
 
+        If an earlier call has left another adapter pending for the round, that one is saved instead, and this
+        call raises RefusedError with the code `conflict`.
         `adapter` is a PeftModel, whose config and base weights are checked, a directory or a mapping.
         `parent` is the global model that `adapter` was trained from. Until the task's first rollback,
         `round_number` can replace it. No round after `max_round` takes the update, even with that parent.
@@ -286,15 +291,44 @@ class Client:
             raise InvalidInputError(f"{error}{tasks.describe_task_selection(session.ledger.head)}") from error
         parent_task = task_selection.find_parent_task(parent)
         origin = Origin(round_number, parents, parent_task, reference, max_round, parent_payload)
-        update, log = NewUpdate(genesis, payload, origin), TrainingLog(self.home, self.task)
+        update = NewUpdate(genesis, payload, origin)
+        return self._run_submission(update, timeout, elapsed_seconds, skip_checks=skip_checks)
+
+    def _run_submission(
+        self, update: NewUpdate, timeout: float | None, elapsed_seconds: float, *, skip_checks: bool = False
+    ) -> results.Certificate:
+        log, origin = TrainingLog(self.home, self.task), update.origin
         submit = submit_unchecked_update if skip_checks else submission.submit_update
-        with (
-            UpdateKeeper(session).remove_on_refusal(update.fingerprint),
-            log.record_attempt(update.fingerprint, round_number, parents),
-        ):
-            certificate = self.run(submit(session, update), timeout, elapsed_seconds=elapsed_seconds)
+        with log.record_attempt(update.fingerprint, origin.round_number, origin.parents):
+            certificate = self.run(submit(self.session, update), timeout, elapsed_seconds=elapsed_seconds)
         log.record_saved_round(certificate.round_number)
         return certificate
+
+    @check_arguments
+    def finish_update(
+        self, parent: results.Model, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS
+    ) -> results.Certificate | None:
+        """Submit the update that an earlier call has left pending for `parent.next_round`, if there is one.
+
+        A restarted process calls this before it trains. It raises the errors of `submit_update`.
+        """
+        if parent.task != self.task:
+            raise InvalidInputError(f"parent is of the task {parent.task!r}, expected {self.task!r}")
+        round_id, fingerprint = (
+            build_round_id(self.task, parent.next_round),
+            bytes.fromhex(parent.fingerprint),
+        )
+        convert_submission_files(self.home)
+        convert_pending_directory(self.home, round_id, fingerprint)
+        if (update := read_pending_update(self.session, round_id, fingerprint, None)) is None:
+            return None
+        update.origin = dataclasses.replace(update.origin, parent_payload=self._read_parent(parent)[1])
+        return self._run_submission(update, timeout, 0.0)
+
+    def read_last_round(self) -> int:
+        """Return the last round for which this home has uploaded an update or seen it saved; 0 if none."""
+        log = TrainingLog(self.home, self.task)
+        return max(log.read_saved_round() or 0, log.read_upload_round() or 0)
 
     @check_arguments
     def check_task_named(self, *, timeout: float | None = DEFAULT_TIMEOUT_SECONDS) -> None:

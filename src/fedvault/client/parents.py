@@ -3,6 +3,7 @@
 An adapter does not name its parent, and nothing here infers it: only the callers' statements count.
 """
 
+import asyncio
 from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING
 
@@ -139,6 +140,45 @@ async def check_trained(session: Session, head: Head, update: NewUpdate) -> None
     if list_16_bit_dtypes(spec, update.payload):
         payload = await read_parent_payload(session, head.state.round, update)
         check_rounded_parent(spec, update.payload, session.model_layout.get_tensors(payload))
+
+
+def _find_magnitude(elements: "Array") -> float:
+    """Compare the values' bits as integers, because numpy reduces 16-bit floats slowly."""
+    import numpy as np
+
+    views = (elements.view(f"<{kind}{elements.itemsize}") for kind in "iu")
+    extremes = (np.array([view.max(initial=0)]).view(elements.dtype) for view in views)
+    return max(abs(float(extreme[0])) for extreme in extremes)
+
+
+def _check_differences(spec: AdapterSpec, payload: memoryview, parent: memoryview) -> None:
+    from fedvault.adapters.payload import PayloadLayout
+    from fedvault.aggregation.kernels import DELTA_LIMIT, measure_update
+
+    parent_tensors = PayloadLayout(spec, "float32").get_tensors(parent)
+    for name, values in PayloadLayout(spec).get_tensors(payload).items():
+        if measure_update(parent_tensors[name].ravel(), values.ravel()).out_of_range:
+            raise InvalidInputError(
+                f"tensor {name} differs from the parent by {DELTA_LIMIT:g} or more, so the update would be "
+                "excluded as out_of_range. The training may have diverged"
+            )
+
+
+async def check_range(session: Session, round_state: RoundState, update: NewUpdate) -> None:
+    """Raise InvalidInputError if the aggregators of a plaintext round would exclude `update`.
+
+    Without the caller's copy, the parent is read only for an update with a value of half of DELTA_LIMIT.
+    """
+    from fedvault.adapters.payload import PayloadLayout
+    from fedvault.aggregation.kernels import DELTA_LIMIT
+
+    spec, parent_magnitude = session.definition.spec, DELTA_LIMIT / 2
+    if parent := update.origin.parent_payload:
+        parent_magnitude = await asyncio.to_thread(_find_magnitude, session.model_layout.get_elements(parent))
+    magnitude = await asyncio.to_thread(_find_magnitude, PayloadLayout(spec).get_elements(update.payload))
+    if magnitude + parent_magnitude >= DELTA_LIMIT:
+        parent = await read_parent_payload(session, round_state, update)
+        await asyncio.to_thread(_check_differences, spec, update.payload, parent)
 
 
 async def check_named_parents(session: Session, head: Head, update: NewUpdate) -> None:

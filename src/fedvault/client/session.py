@@ -4,9 +4,8 @@ import asyncio
 import ctypes
 import os
 from contextlib import suppress
-from copy import copy
 from functools import cached_property, partial
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING
 
 from fedvault.client.ancestries import AncestryReader
 from fedvault.client.model_cache import ModelCache
@@ -14,7 +13,7 @@ from fedvault.client.outcomes import OutcomeReader
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.definitions import Definition
-from fedvault.formats.round_ids import DEFAULT_TASK, RoundId
+from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.signatures import SigningKey
 from fedvault.home.directory import Home
 from fedvault.home.trusted_epochs import apply_trusted_epoch
@@ -108,18 +107,7 @@ class Session:
         self.needs_buffers = home.identity.kind == "member"
         # A command's session ends with its one operation, and so prepares no later one.
         self.is_long_lived = True
-        # By the latest compared parent and payload: the rounds and fingerprints of which it is no near copy.
-        self.distinct_updates: dict[tuple[bytes, bytes], set[tuple[RoundId, bytes]]] = {}
         self._connector: asyncio.Task[None] | None = None
-
-    def select_task(self, task: str) -> Self:
-        """Return a session of `task` with the same connections and buffers. Close only the original."""
-        session = copy(self)
-        for name in ("definition", "model_layout", "model_cache"):
-            vars(session).pop(name, None)
-        session.ledger = self.ledger.for_task(task)
-        session.outcomes = OutcomeReader(session.ledger, self.home)
-        return session
 
     async def open_task(self) -> None:
         await self.ledger.open_task()

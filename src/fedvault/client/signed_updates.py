@@ -1,18 +1,17 @@
 """Encoding, signing, uploading and certifying an update. The caller decides whether it may be signed."""
 
+import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client.blob_reads import derive_own_content_keys
-from fedvault.client.disclosure import check_other_tasks, find_latest_parent_use
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.masked_updates import PinnedRound, RoundPayload, build_round_payload, fetch_pinned_round
 from fedvault.client.session import Session
 from fedvault.client.signing_keys import load_decryption_secret, load_submit_key
 from fedvault.client.updates import NewUpdate
-from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.blocks import RecordProof
@@ -40,7 +39,7 @@ from fedvault.shards.keys import derive_content_key, wrap_content_key
 
 @dataclass(frozen=True, slots=True)
 class EncodedUpdate:
-    """An update's statement, its hash table and its shards, and the caller's `reference` and `payload`.
+    """An update's statement, its hash table and its shards, and the caller's `reference`.
 
     Only inspectors may get `seeds`.
     """
@@ -49,7 +48,6 @@ class EncodedUpdate:
     table: bytes
     shards: list[memoryview]
     reference: str
-    payload: memoryview
     seeds: bytes
 
 
@@ -78,8 +76,7 @@ async def encode_again(session: Session, update: NewUpdate, statement: Statement
         for content_key in derive_own_content_keys(session, statement):
             blob, table, shards = _encode_shards(session, payload, statement.blob.header, content_key)
             if blob == statement.blob:
-                reference = update.origin.reference
-                return EncodedUpdate(statement, table, shards, reference, update.payload, payload.seeds)
+                return EncodedUpdate(statement, table, shards, update.origin.reference, payload.seeds)
     return None
 
 
@@ -109,7 +106,7 @@ async def encode_update(
     group_key = pinned.config.get_group_key("models" if payload.masking else "updates")
     secret = load_decryption_secret(session, head)
     content_key = derive_content_key(secret, consortium_id, header, group_key.generation, payload.fingerprint)
-    blob, table, shards = _encode_shards(session, payload, header, content_key)
+    blob, table, shards = await asyncio.to_thread(_encode_shards, session, payload, header, content_key)
     public_key = group_key.public_key if payload.masking else group_key.get_round_key(header.round_number)
     wrapped_key = wrap_content_key(content_key, public_key, consortium_id, header)
     statement = Statement(
@@ -120,18 +117,14 @@ async def encode_update(
         group_key.generation,
         MaskedProtection(wrapped_key, payload.masking) if payload.masking else wrapped_key,
     )
-    return EncodedUpdate(statement, table, shards, update.origin.reference, update.payload, payload.seeds)
+    return EncodedUpdate(statement, table, shards, update.origin.reference, payload.seeds)
 
 
 class SignedUpdate:
     """An update with its upload authorization, under the submit key of `head`."""
 
-    def __init__(
-        self, session: Session, head: Head, encoded: EncodedUpdate, *, skips_checks: bool = False
-    ) -> None:
+    def __init__(self, session: Session, head: Head, encoded: EncodedUpdate) -> None:
         self._session, self.encoded, self._key = session, encoded, load_submit_key(session, head)
-        self._parent, self._skips_checks = head.state.round.parent, skips_checks
-        self._compared_index: int | None = None
         self._round_config, self._approvals = head.round_config, tuple[MemberSignature, ...]()
         consortium_id, blob = session.genesis.consortium_id, encoded.statement.blob
         self.authorization = sign_statement(self._key, consortium_id, encoded.statement)
@@ -154,9 +147,7 @@ class SignedUpdate:
 
     def sign_request(self, holders: tuple[int, ...]) -> SignedStatement:
         consortium_id, encoded = self._session.genesis.consortium_id, self.encoded
-        return sign_statement(
-            self._key, consortium_id, encoded.statement, holders, encoded.reference, self._compared_index
-        )
+        return sign_statement(self._key, consortium_id, encoded.statement, holders, encoded.reference)
 
     def _create_record(self, receipts: tuple[Receipt, ...]) -> UpdateRecord:
         request = self.sign_request(list_holders(receipts))
@@ -174,32 +165,10 @@ class SignedUpdate:
                 session.pool, session.ledger, self._round_config, self.authorization, self.encoded.seeds
             )
 
-    async def _compare_with_other_tasks(self) -> bool:
-        """Return whether another task has certified an update on the parent since the last call.
-
-        Raise RefusedError if this update is a near copy of one of them.
-        """
-        session, parent = self._session, self._parent
-        if parent is None:
-            return False
-        latest_index, round_ids = await find_latest_parent_use(session, parent)
-        if latest_index < 0 or latest_index == self._compared_index:
-            return False
-        if not self._skips_checks:
-            await check_other_tasks(session, parent, round_ids, self.encoded.payload)
-        self._compared_index = latest_index
-        return True
-
     async def certify(self) -> RecordProof:
         """Complete the upload, and commit its record. The proof may be that of an earlier, equal update."""
         await self.collect_approvals()
-        while True:
-            try:
-                return await certify_blob(self._session.ledger, self.upload, self._create_record)
-            except RefusedError as error:
-                # The ledger refuses a request that omits the member's latest update on the same parent.
-                if error.code != "replay" or not await self._compare_with_other_tasks():
-                    raise
+        return await certify_blob(self._session.ledger, self.upload, self._create_record)
 
 
 class _ShardSender:

@@ -1,4 +1,4 @@
-"""A small linear sketch of an update, which still shows a near copy if the update is unreadable or erased."""
+"""A small linear sketch of an update, from which its distance to another follows."""
 
 import math
 from typing import TYPE_CHECKING
@@ -12,7 +12,6 @@ if TYPE_CHECKING:
 # Each of the sums adds all rows of the elements, with its own pseudorandom sign for each row.
 SUM_COUNT, ROW_ELEMENTS = 16, 31
 BLOCK_ROWS = 4096
-SKETCH_BYTES = 8 * SUM_COUNT * ROW_ELEMENTS
 
 
 def compute_sketch(elements: "Elements") -> bytes:
@@ -30,5 +29,6 @@ def compute_sketch(elements: "Elements") -> bytes:
 
 def estimate_distance(first: bytes, second: bytes) -> float:
     """Return about the Euclidean distance of the elements that have these sketches."""
-    difference = np.frombuffer(first, "<f8") - np.frombuffer(second, "<f8")
-    return float(np.linalg.norm(difference)) / math.sqrt(SUM_COUNT)
+    with np.errstate(all="ignore"):
+        difference = np.frombuffer(first, "<f8") - np.frombuffer(second, "<f8")
+        return float(np.linalg.norm(difference)) / math.sqrt(SUM_COUNT)

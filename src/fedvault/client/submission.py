@@ -1,33 +1,35 @@
-"""The submission of a member's update: one loop that executes the steps of `decide_next_step`."""
+"""The submission of a member's update: write the outbox, upload, reserve the round, certify.
+
+One loop executes the steps of `decide_next_step`. A certification request is signed only once these are
+durable: the outbox file, the update's sketch, the home's reservation, and that of a quorum of validators.
+"""
 
 import asyncio
 import math
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
+from typing import TypeVar
 
-from fedvault.client.disclosure import (
-    check_earlier_use,
-    check_near_copies,
-    record_sketch,
-    reserve_without_near_copy,
-)
-from fedvault.client.interrupted_updates import fetch_interrupted_update
-from fedvault.client.kept_updates import UpdateKeeper
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.masked_updates import PinnedRound
+from fedvault.client.near_copies import NearCopyCheck
 from fedvault.client.parents import (
     check_named_parents,
+    check_range,
     check_reserved_parent,
     check_trained,
     find_round_of_parent,
 )
+from fedvault.client.pending_updates import fetch_signed_update, read_pending_update
+from fedvault.client.replays import check_earlier_use
 from fedvault.client.reservations import RESERVATION_STAGE, reserve_at_validators
 from fedvault.client.results import Certificate
 from fedvault.client.saved_updates import confirm_saved
 from fedvault.client.session import Session
 from fedvault.client.signed_updates import SignedUpdate, encode_update
 from fedvault.client.signing_keys import check_member_home, load_decryption_secret, load_submit_key
-from fedvault.client.simultaneous_uploads import check_simultaneous_uploads
 from fedvault.client.submission_steps import (
     Step,
     SubmissionState,
@@ -35,40 +37,51 @@ from fedvault.client.submission_steps import (
     decide_next_step,
     get_signing_context,
 )
-from fedvault.client.task_selection import check_task_named
+from fedvault.client.task_selection import check_task_named, has_other_tasks
 from fedvault.client.updates import NewUpdate, Origin
-from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import list_holders
 from fedvault.formats.blocks import RecordProof
 from fedvault.formats.config import Config
-from fedvault.formats.requests import StoredUpload
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.formats.state import UpdateEntry
-from fedvault.home.signing_log import (
-    Reservation,
-    StoredUpdate,
-    read_requested_fingerprint,
-    read_reservation,
-    record_request,
-    release_round,
-    replace_stored_update,
-    reserve_round,
-)
+from fedvault.home.outbox import OutboxFile, OutboxHeader, remove_outdated_updates
+from fedvault.home.signing_log import Reservation, StoredUpdate, read_reservation, reserve_round
 from fedvault.home.training_log import TrainingLog
+from fedvault.home.upgraded_submissions import convert_submission_files
 from fedvault.ledger.heads import Head
 from fedvault.remote.certification import UPLOAD_STAGE
 from fedvault.remote.later_epochs import fetch_epoch_proofs
-from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.node_probes import MAX_PROBE_INTERVAL_SECONDS, find_returning_nodes
-from fedvault.remote.stored_shards import is_blob_lost
-from fedvault.runtime.tasks import run_without_stage, set_stage, start_tasks, wait_at_most
-from fedvault.shards.errors import InvalidBlobError
+from fedvault.runtime.tasks import (
+    gather_all,
+    run_without_stage,
+    set_stage,
+    start_tasks,
+    wait_at_most,
+    wait_uninterrupted,
+)
+
+T = TypeVar("T")
 
 UPLOAD_RETRY_SECONDS = 0.5
 # A node requests its early reinstatement within a probe interval. One that lies may never request it.
 REINSTATEMENT_TIMEOUT_SECONDS = 2 * MAX_PROBE_INTERVAL_SECONDS
 # Meanwhile, a disk may be freed or the round may close.
 FULL_STORE_RETRY_SECONDS = 5.0
+# No retry reverses these refusals. After any other, the home still needs an update that it has signed.
+_FINAL_ERROR_CODES = ("conflict", "replay", "round_closed", "task_finished")
+
+
+class _StaleRoundError(Exception):
+    """A quorum's head shows that the round which one validator's head has selected is over."""
+
+
+async def _write_to_home(write: Callable[[], T]) -> T:
+    """A write that continued after a cancellation could follow the removal of a refused update."""
+    future = asyncio.get_running_loop().run_in_executor(None, write)
+    await wait_uninterrupted(future)
+    return future.result()
 
 
 def _find_key_error(session: Session, head: Head) -> FedvaultError | None:
@@ -81,24 +94,26 @@ def _find_key_error(session: Session, head: Head) -> FedvaultError | None:
     return None
 
 
-def _may_use_stale_head(origin: Origin) -> bool:
-    """Return whether the origin limits the round, so that one validator's head suffices to select it."""
-    return origin.round_number is not None or origin.max_round is not None
-
-
 class Submission:
-    """One update for one round. `signed` is the result of the last SIGN step."""
+    """One update for one round. `signed` is the result of the last SIGN step.
 
-    def __init__(self, session: Session, head: Head, update: NewUpdate, round_number: int) -> None:
+    With `is_provisional`, a later head than `head` could select another round.
+    """
+
+    def __init__(
+        self, session: Session, head: Head, update: NewUpdate, round_number: int, is_provisional: bool = False
+    ) -> None:
         self.session, self.ledger, self.head, self.update = session, session.ledger, head, update
-        self.round_id = session.ledger.get_round_id(round_number)
+        self.round_id, self._is_provisional = session.ledger.get_round_id(round_number), is_provisional
         self.state = SubmissionState(
             session.home.name, round_number, update.fingerprints, lacks_parent=not update.origin.parents
         )
         self.signed: SignedUpdate | None = None
-        # A head that includes every commit before the call, if `head` need not.
-        self._barrier_head: Head | None = None
-        self._is_record_sent, self._keeper = False, UpdateKeeper(session)
+        self._outbox = OutboxFile(session.home, self.round_id)
+        self._near_copies: NearCopyCheck | None = None
+        self._is_record_sent = False
+        # Why the round's pending update, which is another one, cannot be submitted.
+        self._pending_error: FedvaultError | None = None
         # Whether the ledger has certified the update before, and whether the home has begun an upload.
         self._is_repeated_update = self._is_repeated_upload = False
         # The loop time at which all waits for reinstatements end. The first wait sets it.
@@ -107,7 +122,15 @@ class Submission:
     async def run(self) -> Certificate:
         # A proof that arrives before the last check of `confirm_saved` keeps an ended epoch from saving.
         async with start_tasks(fetch_epoch_proofs(self.session.pool, self.head.config, self.ledger.verifier)):
-            return await self._run_steps()
+            try:
+                certificate = await self._run_steps()
+            except (RefusedError, InvalidInputError) as error:
+                # A later call must not certify an update that was reported as refused.
+                if error.code in _FINAL_ERROR_CODES or not read_reservation(self.session.home, self.round_id):
+                    await _write_to_home(partial(self._outbox.remove, self.update.fingerprint))
+                raise
+        await _write_to_home(self._outbox.remove)
+        return certificate
 
     async def _run_steps(self) -> Certificate:
         if read_reservation(self.session.home, self.round_id):
@@ -125,29 +148,26 @@ class Submission:
                 case Step.CONFIRM:
                     await self._confirm_head()
                 case Step.SIGN:
-                    if other := self.find_other_reservation():
-                        await self._complete_other_update(other)
-                        continue
-                    if await self.submit_kept_update():
-                        continue
                     await self.session.share_parent_key(self.head)
-                    await asyncio.to_thread(record_sketch, self.session, self.update)
-                    self.signed = await self.sign_update()
-                    context = get_signing_context(self.head, state.member)
-                    self.state = replace(state, signing_context=context, failure=None)
+                    if signed := await self.sign_update():
+                        context = get_signing_context(self.head, state.member)
+                        self.signed, self.state = (
+                            signed,
+                            replace(state, signing_context=context, failure=None),
+                        )
                 case Step.CERTIFY:
                     if proof := await self._certify_update():
-                        # Another copy of the home may have had it certified, and it may be revoked since.
-                        head = self._barrier_head
-                        is_earlier = head and proof.ledger_index < head.state.record_count
-                        return await self._confirm_saved(proof, head if is_earlier else None)
+                        assert self.signed and isinstance(proof.record, UpdateRecord)
+                        # The wrapped key is random, so an equal statement is this call's. An earlier
+                        # certificate may be revoked by now.
+                        if proof.record.signed.statement == self.signed.encoded.statement:
+                            return await self._confirm_saved(proof, None)
+                        await self._confirm_head()
+                        return await self._confirm_saved(proof, self.head)
 
     async def _confirm_saved(self, proof: RecordProof, head: Head | None) -> Certificate:
         encoded = self.signed.encoded if self.signed else None
-        certificate = await confirm_saved(self.session, self.update, proof, encoded, head)
-        if certificate.round_number == self.head.state.round.number:
-            self._keeper.remove_kept_update()
-        return certificate
+        return await confirm_saved(self.session, self.update, proof, encoded, head)
 
     async def _wait_for_block(self, stage: str) -> None:
         set_stage(stage, "unavailable")
@@ -158,6 +178,9 @@ class Submission:
         member, number, entry = self.state.member, self.state.round_number, None
         try:
             self.head = await self.ledger.read_barrier()
+            if self._is_provisional and self.head.state.round.number != number:
+                raise _StaleRoundError
+            self._is_provisional = False
             if number <= self.head.state.round.number:
                 entry = (await get_round_state(self.ledger, self.head, number)).find_update(member)
             if entry and entry.fingerprint not in self.state.fingerprints:
@@ -175,154 +198,142 @@ class Submission:
             ) from error
         self.state = replace(self.state, is_confirmed=True, entry=entry)
 
-    def find_other_reservation(self) -> Reservation | None:
-        """A home that has reserved the round for an update can submit only that one."""
-        reservation = read_reservation(self.session.home, self.round_id)
-        return reservation if reservation and reservation.fingerprint != self.update.fingerprint else None
+    def _create_conflict(self, fingerprint: bytes, advice: str | None = None) -> RefusedError:
+        if advice is None and self._pending_error:
+            advice = f"that update cannot be submitted either: {self._pending_error}"
+        return RefusedError(
+            f"this home has already signed update {fingerprint.hex()} for round {self.round_id}; "
+            f"{advice or 'submit that adapter again, or wait for the next round'}",
+            "conflict",
+        )
 
-    async def _complete_other_update(self, other: Reservation) -> None:
-        """Submit the reserved update, whose files may be gone, so that the round does not wait for it.
+    def _is_own(self, reservation: Reservation) -> bool:
+        fingerprint, stored = reservation
+        return self.update.fingerprint == (stored.statement.adapter_fingerprint if stored else fingerprint)
 
-        Raise RefusedError, or return with a newer head if its holders are unavailable or have lost it.
-        """
-        subject = f"this home has already signed update {other.fingerprint.hex()} for round {self.round_id}"
-        advice = "submit that adapter again, or wait for the next round"
-        if other.stored:
-            try:
-                update = await fetch_interrupted_update(self.session, other.stored)
-                await Submission(self.session, self.head, update, self.state.round_number).run()
-                advice = "that update is now saved, so wait for the next round"
-            except (RefusedError, InvalidBlobError) as error:
-                advice = f"that update cannot be submitted either: {error}"
-            except (UnavailableError, IntegrityError) as error:
-                await self._confirm_head()
-                blob, holders = other.stored.statement.blob, other.stored.holders
-                if await is_blob_lost(self.session.pool, self.head.config, blob, holders):
-                    # If a request for it was signed, a quorum has its reservation, and refuses this update.
-                    release_round(self.session.home, self.round_id, other.fingerprint)
-                set_stage(f"retrying: {subject}, and cannot complete it: {error}", "unavailable")
-                await asyncio.sleep(UPLOAD_RETRY_SECONDS)
-                return
-            # The validators may have reserved the round for another copy's update, which can be this one.
-            if self.find_other_reservation() is None:
-                return await self._confirm_head()
-        raise RefusedError(f"{subject}; {advice}", "conflict")
+    async def _find_pending_update(self) -> NewUpdate | None:
+        """Return the update that an earlier call has begun to submit to the round, if it is another one."""
+        session, parent = self.session, self.head.state.round.parent
+        assert parent is not None
+        arguments = session, self.round_id, parent.fingerprint, self.update.origin.parent_payload
+        pending = await asyncio.to_thread(read_pending_update, *arguments)
+        reservation = read_reservation(session.home, self.round_id)
+        if not pending and reservation and reservation.stored and not self._is_own(reservation):
+            pending = await fetch_signed_update(session, reservation.stored)
+        return pending if pending and pending.fingerprint != self.update.fingerprint else None
 
-    async def submit_kept_update(self) -> bool:
-        """Return whether the home keeps another update for the round, which is then saved or discarded."""
-        kept = self._keeper.read_kept_update(self.head.state.round)
-        if (
-            not kept
-            or kept.fingerprint == self.update.fingerprint
-            or read_reservation(self.session.home, self.round_id)
-        ):
-            return False
-        with suppress(RefusedError, InvalidInputError):
-            await Submission(self.session, self.head, kept, self.state.round_number).run()
-        self._keeper.remove_kept_update()
-        await self._confirm_head()
-        return True
+    async def _submit_pending_update(self, pending: NewUpdate) -> None:
+        """Raise RefusedError once `pending` is saved. Return if it is refused, which can free the round."""
+        try:
+            certificate = await Submission(self.session, self.head, pending, self.state.round_number).run()
+        except (RefusedError, InvalidInputError) as error:
+            self._pending_error = error
+            return await self._confirm_head()
+        if self._is_provisional:
+            await self._confirm_head()
+        advice = "that update is now saved, so wait for the next round"
+        raise self._create_conflict(bytes.fromhex(certificate.fingerprint), advice)
 
-    async def sign_update(self) -> SignedUpdate:
-        """Run every check, and sign the upload authorization, which binds the member to nothing."""
+    async def _check_and_write_outbox(self, near_copies: NearCopyCheck) -> OutboxHeader | None:
         session, head, update = self.session, self.head, self.update
         self._is_repeated_update = await check_earlier_use(session, head, update)
-        if reservation := read_reservation(session.home, self.round_id):
+        if (reservation := read_reservation(session.home, self.round_id)) and self._is_own(reservation):
             # The checks of the other branch have preceded the reservation.
             check_reserved_parent(head, reservation)
         else:
             await check_trained(session, head, update)
             await check_named_parents(session, head, update)
-        # Another task may have saved a near copy while the reserved update was unreadable.
-        await check_near_copies(session, head, update.payload)
+            if head.state.masked_round is None:
+                await check_range(session, head.state.round, update)
+        if near_copies.has_candidates():
+            # Each refused upload would use up a part of the member's quota on the nodes.
+            await near_copies.record_update()
+        assert head.state.round.parent is not None
+        header = OutboxHeader(
+            update.fingerprint, head.state.round.parent.fingerprint, update.origin.reference
+        )
+        return await _write_to_home(partial(self._outbox.add_update, header, update.payload))
+
+    async def sign_update(self) -> SignedUpdate | None:
+        """Run the checks, and sign the upload authorization. Return None if the step must be repeated.
+
+        A node takes only a few uncertified shards of a member, and cannot release one, because its sender
+        could still certify it. So the home uploads only the update of the round's outbox file.
+        """
+        session, head, update = self.session, self.head, self.update
+        if not self._pending_error and (pending := await self._find_pending_update()):
+            await self._submit_pending_update(pending)
+            return None
+        near_copies = NearCopyCheck(session, head.state.round, update)
+        async with start_tasks(encode_update(session, head, update, PinnedRound.from_head(head))) as (task,):
+            header, encoded = await self._check_and_write_outbox(near_copies), await task
+        reservation = read_reservation(session.home, self.round_id)
+        if reservation and reservation.fingerprint != encoded.statement.fingerprint:
+            raise self._create_conflict(reservation.fingerprint)
+        if header is None or header.fingerprint != update.fingerprint:
+            if header and self._pending_error:
+                raise self._create_conflict(header.fingerprint)
+            self._pending_error = None
+            await asyncio.sleep(0 if header else UPLOAD_RETRY_SECONDS)
+            return None
+        self._near_copies = near_copies
         log = TrainingLog(session.home, self.ledger.task)
         self._is_repeated_upload = log.record_upload(self.state.round_number)
-        encoded = await encode_update(session, head, update, PinnedRound.from_head(head))
         return SignedUpdate(session, head, encoded)
 
-    async def reserve_round(self, signed: SignedUpdate, *, is_dry_run: bool) -> None:
-        """Reserve the round in the home, and then at the validators. Raise RefusedError for a conflict."""
-        home, fingerprint = self.session.home, self.update.fingerprint
-        if not is_dry_run:
-            self._check_requested(read_requested_fingerprint(home, self.round_id))
-            await self._reserve_in_home(signed)
+    async def sync_home(self) -> None:
+        """Make the outbox file and the sketch durable. Raise RefusedError for a near copy."""
+        assert self._near_copies is not None
+        await gather_all([_write_to_home(self._outbox.sync), self._near_copies.record_durably()])
+
+    async def _reserve_at_validators(self, signed: SignedUpdate, *, is_dry_run: bool) -> None:
         if not await reserve_at_validators(self.ledger, signed.authorization, is_dry_run=is_dry_run):
-            release_round(home, self.round_id, fingerprint)
             raise RefusedError(
                 f"an earlier call, or another copy of the submit key of {self.state.member!r}, has reserved "
                 f"round {self.round_id} for another update; submit that adapter, or wait for the next round",
                 "conflict",
             )
-        if not is_dry_run:
-            self._check_requested(await asyncio.to_thread(record_request, home, self.round_id, fingerprint))
 
     async def _reserve_in_home(self, signed: SignedUpdate) -> None:
-        home, fingerprint, is_new = self.session.home, self.update.fingerprint, False
+        statement = signed.encoded.statement
         holders = list_holders(item for _, item in sorted(signed.upload.receipts.items()))
-        stored = StoredUpdate(signed.encoded.statement, holders, signed.encoded.reference)
-        upload, parent = StoredUpload(signed.authorization, holders), self.head.state.round.parent
-        assert parent is not None
-        await check_simultaneous_uploads(self.session, upload, parent, self.update.payload)
+        stored = StoredUpdate(statement, holders, signed.encoded.reference)
+        write = partial(reserve_round, self.session.home, self.round_id, statement.fingerprint, stored)
+        if (reserved := await _write_to_home(write)).fingerprint != statement.fingerprint:
+            raise self._create_conflict(reserved.fingerprint)
 
-        def write_reservation() -> None:
-            nonlocal is_new
-            is_new = read_reservation(home, self.round_id) is None
-            reserved = reserve_round(home, self.round_id, fingerprint, stored)
-            if reserved.fingerprint != fingerprint:
-                raise RefusedError(
-                    f"this home is already submitting update {reserved.fingerprint.hex()} to round "
-                    f"{self.round_id}; submit that adapter, or wait for the next round",
-                    "conflict",
-                )
-            if reserved.stored != stored:
-                replace_stored_update(home, self.round_id, fingerprint, stored)
-
-        try:
-            head = await reserve_without_near_copy(
-                self.session, self.head, self.update.payload, write_reservation
-            )
-        except RefusedError:
-            if is_new:
-                release_round(home, self.round_id, fingerprint)
-            raise
-        if self._barrier_head is None and _may_use_stale_head(self.update.origin):
-            self._barrier_head = head
-        set_stage(RESERVATION_STAGE, "no_quorum")
-
-    def _check_requested(self, requested: bytes | None) -> None:
-        """Validators that were emptied or replaced lack the reservation of the home's earlier request."""
-        if requested and requested != self.update.fingerprint:
-            release_round(self.session.home, self.round_id, self.update.fingerprint)
-            raise RefusedError(
-                f"this home has already signed update {requested.hex()} for round {self.round_id}; submit "
-                "that adapter again, or wait for the next round",
-                "conflict",
-            )
+    async def reserve_round(self, signed: SignedUpdate, *, is_dry_run: bool) -> None:
+        """Reserve the round at the validators and in the home at once. Raise RefusedError for a conflict."""
+        home_writes = [] if is_dry_run else [self._reserve_in_home(signed)]
+        await gather_all([self._reserve_at_validators(signed, is_dry_run=is_dry_run), *home_writes])
 
     async def _store_update(self, signed: SignedUpdate) -> None:
-        """Reserve the round only after the upload, so that an outage binds the member to nothing."""
-        checks = self.reserve_round(signed, is_dry_run=True), run_without_stage(signed.collect_approvals())
-        async with start_tasks(*checks) as (dry_run, inspection):
+        """Reserve the round only after the upload, so that a home that is lost before binds no other."""
+        async with start_tasks(
+            self.reserve_round(signed, is_dry_run=True),
+            run_without_stage(signed.collect_approvals()),
+            run_without_stage(self.sync_home()),
+        ) as (dry_run, inspection, home_sync):
             if self._is_repeated_upload:
                 # Uploads that cannot be certified would use up the member's quota on the nodes.
                 set_stage(RESERVATION_STAGE, "no_quorum")
                 await dry_run
                 set_stage(UPLOAD_STAGE)
                 await signed.upload.resume(self.ledger.head.config)
-                await asyncio.to_thread(
-                    self._keeper.record_repeated_upload, self.head.state.round, self.update
-                )
             set_stage(UPLOAD_STAGE)
             await signed.upload.complete(self.ledger.head.config)
-            set_stage(RESERVATION_STAGE, "no_quorum")
-            await dry_run
-            if not inspection.done():
-                set_stage("waiting for a majority of the inspectors to approve the update", "unavailable")
-            await inspection
+            for task, stage, code in (
+                (dry_run, RESERVATION_STAGE, "no_quorum"),
+                (home_sync, "recording the update in the home", "timeout"),
+                (inspection, "waiting for a majority of the inspectors to approve the update", "unavailable"),
+            ):
+                if not task.done():
+                    set_stage(stage, code)
+                await task
         if self._is_repeated_update:
             # The earlier certificate may have been revoked during the upload.
             await check_earlier_use(self.session, self.head, self.update)
-            set_stage(RESERVATION_STAGE, "no_quorum")
+        set_stage(RESERVATION_STAGE, "no_quorum")
         await self.reserve_round(signed, is_dry_run=False)
 
     async def _wait_for_reinstatement(self, config: Config, error: FedvaultError) -> bool:
@@ -370,31 +381,40 @@ class Submission:
             return None
 
 
-async def _read_sufficient_head(ledger: LedgerClient, origin: Origin) -> Head:
-    """Return one validator's head if a later one could not select another round, and else a quorum's.
+async def _read_head(session: Session, origin: Origin, may_be_provisional: bool) -> tuple[Head, bool]:
+    """Return a head from which to select the round, and whether a later one could select another.
 
-    A rollback ends the round, so any head in which a round is open has all rollbacks that precede it.
+    A rollback ends the round, so any head in which a round is open has all rollbacks that precede it. A new
+    certificate in that round shows that it was still open, so only another outcome needs a quorum's head.
     """
-    if _may_use_stale_head(origin):
+    ledger = session.ledger
+    # One validator's head may precede a rotation, and would then select the replaced secret.
+    has_one_secret = len(session.home.load_secrets("decryption")) <= 1
+    may_be_provisional &= session.is_task_named or origin.parent_task is not None
+    if has_one_secret and (may_be_provisional or origin.round_number or origin.max_round):
         head = await ledger.wait_for_head(ledger.head.header.height)
-        current = head.state.round
-        if not origin.parents or (current.number == origin.max_round and origin.names_parent_of(current)):
-            return head
-    return await ledger.read_barrier()
+        current, names_parent = head.state.round, origin.names_parent_of(head.state.round)
+        if not origin.parents or (names_parent and current.number == origin.max_round):
+            return head, False
+        is_open = current.phase == "open" and not current.find_update(session.home.name)
+        # The head may lack a rollback of another task, which `check_named_parents` needs.
+        if may_be_provisional and names_parent and is_open and not await has_other_tasks(session, head):
+            return head, origin.max_round is None or current.number < origin.max_round
+    return await ledger.read_barrier(), False
 
 
-async def find_target_round(session: Session, update: NewUpdate) -> tuple[Head, int]:
-    """Return a recent head, and the round that the update's origin names in the session's task."""
-    ledger, origin, previous_config = session.ledger, update.origin, session.ledger.head.config
+async def find_target_round(
+    session: Session, update: NewUpdate, *, may_be_provisional: bool = False
+) -> tuple[Head, int, bool]:
+    """Return a recent head, the round that the update's origin names, and `Submission.is_provisional`."""
+    origin, previous_config = update.origin, session.ledger.head.config
     check_member_home(session)
     if len(update.payload) > session.definition.max_payload_length:
         raise InvalidInputError(
             f"the payload has {len(update.payload)} bytes, more than twice the size of the adapter spec"
         )
     set_stage("waiting for a validator")
-    # One validator's head may precede a rotation, and would then select the replaced secret.
-    has_several_secrets = len(session.home.load_secrets("decryption")) > 1
-    head = await (ledger.read_barrier() if has_several_secrets else _read_sufficient_head(ledger, origin))
+    head, is_provisional = await _read_head(session, origin, may_be_provisional)
     await check_task_named(session, head, origin.parent_task)
     if (number := origin.round_number) is None:
         number = await find_round_of_parent(session, head, update)
@@ -402,10 +422,15 @@ async def find_target_round(session: Session, update: NewUpdate) -> tuple[Head, 
         number = min(number, origin.max_round)
     if head.config is not previous_config:
         await session.connect_holders(number)
-    return head, number
+    await asyncio.to_thread(convert_submission_files, session.home)
+    await asyncio.to_thread(remove_outdated_updates, session.home, head.state.round)
+    return head, number, is_provisional
 
 
 async def submit_update(session: Session, update: NewUpdate) -> Certificate:
     """Return the certificate of `update` once it is saved. A retry returns the same one."""
-    head, round_number = await find_target_round(session, update)
+    with suppress(_StaleRoundError):
+        head, round_number, is_provisional = await find_target_round(session, update, may_be_provisional=True)
+        return await Submission(session, head, update, round_number, is_provisional).run()
+    head, round_number, _ = await find_target_round(session, update)
     return await Submission(session, head, update, round_number).run()

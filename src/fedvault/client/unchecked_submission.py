@@ -3,9 +3,10 @@
 from contextlib import suppress
 from dataclasses import replace
 
-from fedvault.client.disclosure import check_version_1_use
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.masked_updates import PinnedRound, fetch_pinned_round
+from fedvault.client.near_copies import NearCopyCheck
+from fedvault.client.replays import check_version_1_use
 from fedvault.client.results import Certificate
 from fedvault.client.session import Session
 from fedvault.client.signed_updates import SignedUpdate, encode_update
@@ -21,21 +22,19 @@ from fedvault.ledger.heads import Head
 
 
 class _UncheckedSubmission(Submission):
-    """A submission that signs whatever the home or its copies have signed before."""
-
-    def find_other_reservation(self) -> None:
-        return None
-
-    async def submit_kept_update(self) -> bool:
-        return False
+    """A submission that signs whatever the home or its copies have signed before. It has no outbox file."""
 
     async def sign_update(self, pinned: PinnedRound | None = None) -> SignedUpdate:
         await check_version_1_use(self.session, self.head, self.update)
-        # The record keeps a later checked submission from conflicting with this one.
-        reserve_round(self.session.home, self.round_id, self.update.fingerprint)
         pinned = pinned or PinnedRound.from_head(self.head)
         encoded = await encode_update(self.session, self.head, self.update, pinned)
-        return SignedUpdate(self.session, self.head, encoded, skips_checks=True)
+        # These records keep a later checked submission from conflicting with this one, or repeating it.
+        reserve_round(self.session.home, self.round_id, encoded.statement.fingerprint)
+        await NearCopyCheck(self.session, pinned.state, self.update).record_durably(skips_checks=True)
+        return SignedUpdate(self.session, self.head, encoded)
+
+    async def sync_home(self) -> None:
+        return None
 
     async def reserve_round(self, signed: SignedUpdate, *, is_dry_run: bool) -> None:
         return None
@@ -67,7 +66,7 @@ async def _send_conflicting_update(submission: _UncheckedSubmission, entry: Upda
 async def _find_unchecked_round(session: Session, update: NewUpdate) -> tuple[Head, int]:
     """Like `find_target_round`, but a parent also names an ended round in which the member has an update."""
     try:
-        return await find_target_round(session, update)
+        return (await find_target_round(session, update))[:2]
     except RefusedError as error:
         if error.code != "round_closed":
             raise

@@ -37,7 +37,7 @@ def _search_record(path: Path, pattern: str) -> list[str]:
 class TrainingLog:
     """Small files in a home about one task. A missing or damaged one reads as unknown.
 
-    Only `record_attempt` and `record_sketch` report a failed write: such a home signs no update.
+    Only `record_attempt` reports a failed write: such a home signs no update.
     """
 
     def __init__(self, home: Home, task: str = DEFAULT_TASK) -> None:
@@ -86,22 +86,6 @@ class TrainingLog:
 
     def read_upload_round(self) -> int | None:
         return self._read_round(_UPLOAD_ROUND_NAME)
-
-    def record_sketch(self, fingerprint: bytes, sketch: bytes) -> None:
-        path = self._default_directory / f"sketch-{fingerprint.hex()}"
-        try:
-            create_directory(path.parent)
-            with suppress(FileExistsError):
-                write_file(path, sketch, mode=0o600, overwrite=False)
-        except (OSError, DurabilityError) as error:
-            raise InvalidInputError(
-                f"cannot write {path}, so the update was not submitted: {error}"
-            ) from error
-
-    def read_sketch(self, fingerprint: bytes) -> bytes | None:
-        with suppress(OSError):
-            return (self._default_directory / f"sketch-{fingerprint.hex()}").read_bytes()
-        return None
 
     def record_saved_round(self, round_number: int) -> None:
         self._write_round(_SAVED_ROUND_NAME, max(round_number, self.read_saved_round() or 0))

@@ -16,7 +16,7 @@ import os
 import secrets
 import shutil
 import stat
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -195,6 +195,23 @@ def write_cache_file(path: Path, data: Buffer) -> None:
         file.write(data)
         file.flush()
         os.replace(temporary, path)
+
+
+def create_unsynced_file(path: Path, parts: Iterable[Buffer], mode: int) -> None:
+    """Make `path` appear whole, or raise FileExistsError. A power loss before `sync_file` can damage it."""
+    _remove_abandoned_temporaries(path.parent)
+    with _open_temporary_file(path, mode) as (temporary, file):
+        inherit_owner(file.fileno(), path)
+        file.writelines(parts)
+        file.flush()
+        os.link(temporary, path)
+
+
+def sync_file(path: Path) -> None:
+    """Make the content and the directory entry of `path` durable."""
+    with path.open("rb") as file:
+        sync_descriptor(file.fileno(), path)
+    sync_directory(path.parent)
 
 
 def find_unused_path(directory: Path, name_template: str) -> Path:

@@ -1,0 +1,116 @@
+"""The update that a home is submitting: one file for each round, from before its upload until it is saved.
+
+A file has a header of HEADER_BYTES, with a checksum, and then the canonical payload, unmasked.
+"""
+
+import mmap
+from contextlib import suppress
+from pathlib import Path
+from typing import BinaryIO
+
+from blake3 import blake3
+
+from fedvault.errors import DurabilityError, InvalidInputError
+from fedvault.formats.encoding import Buffer, Digest, Struct, decode, encode
+from fedvault.formats.round_ids import RoundId, format_round_id, parse_round_id, split_round_id
+from fedvault.formats.state import RoundState
+from fedvault.home.directory import Home
+from fedvault.runtime.files import create_directory, create_unsynced_file, sync_file
+
+# A multiple of the page size keeps the mapped tensors aligned.
+HEADER_BYTES = 4096
+_CHECKSUM_BYTES, _LENGTH_BYTES = 32, 2
+
+
+class OutboxHeader(Struct, frozen=True):
+    """The fingerprints of an update and of its parent, and the `reference` to sign with it."""
+
+    fingerprint: Digest
+    parent: Digest
+    reference: str
+
+
+def _encode_header(header: OutboxHeader) -> bytes:
+    data = encode(header)
+    body = (len(data).to_bytes(_LENGTH_BYTES) + data).ljust(HEADER_BYTES - _CHECKSUM_BYTES, b"\0")
+    return blake3(body).digest() + body
+
+
+def _read_header(file: BinaryIO) -> OutboxHeader | None:
+    checksum, body = file.read(_CHECKSUM_BYTES), file.read(HEADER_BYTES - _CHECKSUM_BYTES)
+    if blake3(body).digest() != checksum:
+        return None
+    return decode(body[_LENGTH_BYTES:][: int.from_bytes(body[:_LENGTH_BYTES])], OutboxHeader)
+
+
+def _get_directory(home: Home) -> Path:
+    return home.directory / "outbox" / home.genesis.consortium_id.hex()[:16]
+
+
+class OutboxFile:
+    """The file of one round. Processes that share the home agree on the first update that one adds."""
+
+    def __init__(self, home: Home, round_id: RoundId) -> None:
+        self.path = _get_directory(home) / format_round_id(round_id)
+
+    def _create_write_error(self, error: Exception) -> InvalidInputError:
+        return InvalidInputError(f"cannot write {self.path}, so the update was not submitted: {error}")
+
+    def add_update(self, header: OutboxHeader, payload: Buffer) -> OutboxHeader | None:
+        """Create the file unless it exists, and return its header. Only `sync` makes it durable."""
+        try:
+            create_directory(self.path.parent, 0o700)
+            if not self.path.exists():
+                with suppress(FileExistsError):
+                    create_unsynced_file(self.path, (_encode_header(header), payload), 0o600)
+        except (OSError, DurabilityError) as error:
+            raise self._create_write_error(error) from error
+        return self.read_header()
+
+    def sync(self) -> None:
+        try:
+            # Another process removes the file once the update is saved or refused.
+            with suppress(FileNotFoundError):
+                sync_file(self.path)
+        except (OSError, DurabilityError) as error:
+            # A failed fsync may have dropped the data, and another one could report success.
+            self.remove()
+            raise self._create_write_error(error) from error
+
+    def read_header(self) -> OutboxHeader | None:
+        with suppress(OSError), self.path.open("rb") as file:
+            return _read_header(file)
+        return None
+
+    def map_update(self) -> tuple[OutboxHeader | None, memoryview] | None:
+        """Return the header, unless it is damaged, and the unverified payload; or None without a file.
+
+        Pages are read on demand. No writer changes a file in place, so the mapping stays valid.
+        """
+        try:
+            with self.path.open("rb") as file:
+                if (header := _read_header(file)) is None:
+                    return None, memoryview(b"")
+                mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+                return header, memoryview(mapping)[HEADER_BYTES:]
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        except OSError as error:
+            raise InvalidInputError(f"cannot read {self.path}: {error}") from error
+
+    def remove(self, fingerprint: bytes | None = None) -> None:
+        """With `fingerprint`, remove only the file of that update."""
+        if fingerprint is None or ((header := self.read_header()) and header.fingerprint == fingerprint):
+            with suppress(OSError):
+                self.path.unlink()
+
+
+def remove_outdated_updates(home: Home, round_state: RoundState) -> None:
+    """Remove the files of the task's rounds that had closed at `round_state`, which may be stale."""
+    first_open_number = round_state.number + (round_state.phase != "open")
+    with suppress(OSError):
+        for path in _get_directory(home).iterdir():
+            with suppress(ValueError, FileNotFoundError):
+                task, number = split_round_id(parse_round_id(path.name))
+                if task == round_state.task and number < first_open_number:
+                    path.unlink()

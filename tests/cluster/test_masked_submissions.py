@@ -1,0 +1,153 @@
+"""What a client sends in a masked round, and who can open it."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
+from fedvault import Client, InvalidInputError, RefusedError, UnavailableError
+from fedvault.adapters.reader import build_payload
+from fedvault.adapters.writer import save_adapter
+from fedvault.shards.fingerprints import compute_fingerprint
+from tests.cluster.harness import TIMEOUT, copy_home, run_cli
+from tests.support.deferred_timeouts import defer_timeouts_to_stage
+from tests.support.storage import get_shard_root, locate_shards
+
+MEMBER = "member-00"
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(aggregation={"privacy": "masked"})
+
+
+def flatten_tensors(tensors):
+    return np.concatenate([tensors[name].ravel() for name in sorted(tensors)]).astype(np.float64)
+
+
+def get_words(payload, count):
+    return np.frombuffer(payload, "<i4", count, len(payload) - 4 * count)
+
+
+def is_uniform(words):
+    """The standard deviation of uniform 32-bit words is 0.29 * 2**32. That of a delta is below 2**24."""
+    return words.std() > 2**30
+
+
+def test_others_read_masked_words_and_the_sender_opens_them(cluster, tmp_path):
+    client, other = cluster.get_client(MEMBER), cluster.get_client("member-01")
+    parent, update = client.get_model(), cluster.create_update(MEMBER, 1)
+    certificate = client.submit_update(update, parent=parent, timeout=TIMEOUT)
+    assert certificate.fingerprint != compute_fingerprint(build_payload(update, parent.spec)).hex()
+
+    masked, path = other.get_update(1, MEMBER), tmp_path / "update.safetensors"
+    assert is_uniform(get_words(masked.payload, parent.spec.element_count))
+    with pytest.raises(InvalidInputError, match="is masked"):
+        _ = masked.tensors
+    cluster.run_cli("update", "get", "--round", 1, "--member", MEMBER, "--output", path)
+    assert run_cli("fingerprint", path, "--json").json()["fingerprint"] == certificate.fingerprint
+
+    result = cluster.run_cli("update", "open", "--round", 1, "--output", path, home=MEMBER)
+    delta = flatten_tensors(update) - flatten_tensors(parent.tensors)
+    error = flatten_tensors(load_file(path)) - flatten_tensors(parent.tensors) - result["clip_factor"] * delta
+    assert np.linalg.norm(error) < 1e-3 * np.linalg.norm(delta)
+    assert 1 <= result["norm"] / np.linalg.norm(delta) <= 1 + 2**-4
+    assert (result["fingerprint"], path.stat().st_mode & 0o777) == (certificate.fingerprint, 0o600)
+    with pytest.raises(RefusedError, match="only its own"):
+        other.open_update(1, MEMBER, timeout=TIMEOUT)
+    with pytest.raises(RefusedError, match="inspectors refuse"):
+        cluster.get_client().open_update(1, MEMBER, timeout=TIMEOUT)
+
+
+def test_model_is_the_mean_of_the_opened_updates_and_its_manifest_has_their_norms(cluster):
+    parent, model = cluster.get_client().get_model(), cluster.run_round()
+    opened = {member: cluster.get_client(member).open_update(1) for member in cluster.members}
+    mean = np.mean([flatten_tensors(item.tensors) for item in opened.values()], axis=0)
+    error, change = (flatten_tensors(item.tensors) - mean for item in (model, parent))
+    assert np.linalg.norm(error) < 1e-3 * np.linalg.norm(change)
+    manifest = cluster.run_cli("round", "show", 1)["model"]
+    assert manifest["privacy"] == "masked" and parent.manifest.privacy == "plaintext"
+    assert manifest["norms"] == {member: item.norm for member, item in opened.items()}
+
+
+def test_retry_from_a_new_home_returns_the_certificate_also_after_the_round(cluster, tmp_path):
+    copy_home(cluster.get_home(MEMBER), tmp_path / "home")
+    parent, update = cluster.get_client().get_model(), cluster.create_update(MEMBER, 1)
+    parent.save(tmp_path / "parent")
+    save_adapter(tmp_path / "adapter", build_payload(update, parent.spec), parent.spec)
+    certificate = cluster.get_client(MEMBER).submit_update(update, 1, timeout=TIMEOUT)
+
+    def assert_same_certificate():
+        for origin in ({"round_number": 1}, {"parent": tmp_path / "parent"}):
+            with Client(tmp_path / "home") as client:
+                assert client.submit_update(tmp_path / "adapter", **origin, timeout=TIMEOUT) == certificate
+                with pytest.raises(RefusedError) as caught:
+                    client.submit_update(cluster.create_update(MEMBER, 2, parent), 1, timeout=TIMEOUT)
+                assert caught.value.code == "conflict"
+
+    assert_same_certificate()
+    cluster.run_round(cluster.members[1:])
+    assert_same_certificate()
+    assert cluster.get_client().list_evidence() == []
+
+
+def test_retry_masks_the_update_again_for_a_holder_that_lacks_its_shard(cluster):
+    update = cluster.create_update(MEMBER, 1)
+    cluster.get_client(MEMBER).submit_update(update, 1, timeout=TIMEOUT)
+    with (
+        Client(cluster.get_home(MEMBER)) as client,
+        mock.patch("fedvault.client.saved_updates.send_shard", autospec=True) as send_shard,
+        mock.patch("fedvault.remote.stored_shards._list_shards", return_value=mock.Mock(indexes=())),
+    ):
+        client.submit_update(update, 1, timeout=TIMEOUT)
+    encoded = send_shard.call_args.args[1]
+    assert encoded.statement.masking and encoded.statement.blob.shard_root == get_shard_root(
+        cluster, 1, MEMBER
+    )
+    assert send_shard.call_count == len(locate_shards(cluster, 1, MEMBER))
+
+
+def test_parent_that_was_changed_in_place_is_not_used_for_the_delta(cluster):
+    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
+    parent = client.get_model()
+    for name, values in parent.tensors.items():
+        values[...] = update[name]
+    client.submit_update(parent.tensors, parent=parent, timeout=TIMEOUT)
+    assert np.allclose(flatten_tensors(client.open_update(1).tensors), flatten_tensors(update), 0, 1e-6)
+
+
+def test_update_is_masked_with_the_pinned_key_after_a_rotation(cluster):
+    cluster.run_cli("keys", "rotate", "decryption", home=MEMBER)
+    assert len(cluster.run_round().manifest.inputs) == len(cluster.members)
+    assert cluster.get_client(MEMBER).open_update(1).norm > 0
+
+
+def test_submission_waits_for_the_inspector_and_names_it(cluster):
+    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
+    cluster.kill(*(names := cluster.list_names("inspector")))
+    with (
+        defer_timeouts_to_stage("inspectors"),
+        pytest.raises(UnavailableError, match="inspectors to approve"),
+    ):
+        client.submit_update(update, 1, timeout=0.1)
+    cluster.start(*names)
+    assert client.submit_update(update, 1, timeout=TIMEOUT).round_number == 1
+
+
+def test_skip_checks_makes_a_second_masked_update_evidence(cluster):
+    client = cluster.get_client(MEMBER)
+    first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
+    for tensors, message in (
+        ({name: values * np.nan for name, values in first.items()}, "norm=nan"),
+        (dict(list(first.items())[1:]), "cannot be masked"),
+    ):
+        with pytest.raises(InvalidInputError, match=message):
+            client.submit_update(tensors, 1, skip_checks=True, timeout=TIMEOUT)
+    certificate = client.submit_update(first, 1, timeout=TIMEOUT)
+    assert client.submit_update(first, 1, skip_checks=True, timeout=TIMEOUT) == certificate
+    assert client.list_evidence() == []
+    with pytest.raises(RefusedError) as caught:
+        client.submit_update(second, 1, skip_checks=True, timeout=TIMEOUT)
+    assert caught.value.code == "conflict"
+    assert [item.kind for item in client.list_evidence()] == ["conflicting_updates"]
