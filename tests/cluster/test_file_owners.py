@@ -1,12 +1,12 @@
 """Commands that root runs on a service user's files, and key files that a running server cannot read."""
 
-import asyncio
 import os
 
 import pytest
 
 from fedvault.home.directory import Home
-from fedvault.home.signing_log import lock_reservations
+from fedvault.home.outbox import OutboxFile, OutboxHeader
+from fedvault.home.sketch_log import SketchEntry, SketchLog
 from tests.cluster.harness import run_cli, wait_until
 
 SERVICE_USER = (54321, 54322)
@@ -42,16 +42,13 @@ def test_files_that_root_writes_belong_to_the_owner_of_the_home_or_data_director
     assert [path for path in paths if get_owner(path) != SERVICE_USER] == []
 
 
-def test_lock_file_that_root_creates_belongs_to_the_owner_of_the_home(create_cluster):
+def test_outbox_and_sketches_that_root_creates_belong_to_the_owner_of_the_home(create_cluster):
     home = create_cluster(start=False).get_home(MEMBER)
     set_owner(home)
-
-    async def acquire_lock():
-        async with lock_reservations(Home(home)):
-            pass
-
-    asyncio.run(acquire_lock())
-    assert list(map(get_owner, home.rglob(".lock"))) == [SERVICE_USER]
+    OutboxFile(Home(home), 1).add_update(OutboxHeader(bytes(32), bytes(32), ""), b"")
+    SketchLog(Home(home), bytes(32)).add_entry(SketchEntry(1, bytes(32), b""), None)
+    paths = [*home.glob("outbox/**/*"), *home.glob("training/**/*")]
+    assert sum(path.is_file() for path in paths) == 2 and set(map(get_owner, paths)) == {SERVICE_USER}
 
 
 def test_home_that_root_creates_in_an_existing_directory_belongs_to_its_owner(tmp_path):

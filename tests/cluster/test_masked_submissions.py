@@ -9,9 +9,18 @@ from safetensors.numpy import load_file
 from fedvault import Client, InvalidInputError, RefusedError, UnavailableError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
+from fedvault.client.masked_updates import PinnedRound, build_round_payload
+from fedvault.masking.seeds import list_masks, negate_masks
+from fedvault.masking.streams import add_masks
 from fedvault.shards.fingerprints import compute_fingerprint
-from tests.cluster.harness import TIMEOUT, copy_home, run_cli
+from tests.cluster.governance_support import execute_proposal
+from tests.cluster.harness import TIMEOUT, Cluster, copy_home, run_cli
+from tests.cluster.task_support import create_task
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
+from tests.support.faulty_aggregators import shorten_seed_timeout
+from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
+from tests.support.faulty_servers import run_faulty
+from tests.support.interrupted_submissions import submit_until_uploaded
 from tests.support.storage import get_shard_root, locate_shards
 
 MEMBER = "member-00"
@@ -46,7 +55,7 @@ def test_others_read_masked_words_and_the_sender_opens_them(cluster, tmp_path):
     with pytest.raises(InvalidInputError, match="is masked"):
         _ = masked.tensors
     cluster.run_cli("update", "get", "--round", 1, "--member", MEMBER, "--output", path)
-    assert run_cli("fingerprint", path, "--json").json()["fingerprint"] == certificate.fingerprint
+    assert run_cli("fingerprint", path, "--json").json["fingerprint"] == certificate.fingerprint
 
     result = cluster.run_cli("update", "open", "--round", 1, "--output", path, home=MEMBER)
     delta = flatten_tensors(update) - flatten_tensors(parent.tensors)
@@ -102,7 +111,7 @@ def test_retry_masks_the_update_again_for_a_holder_that_lacks_its_shard(cluster)
     ):
         client.submit_update(update, 1, timeout=TIMEOUT)
     encoded = send_shard.call_args.args[1]
-    assert encoded.statement.masking and encoded.statement.blob.shard_root == get_shard_root(
+    assert encoded.statement.masking and encoded.statement.blob.shard_root.hex() == get_shard_root(
         cluster, 1, MEMBER
     )
     assert send_shard.call_count == len(locate_shards(cluster, 1, MEMBER))
@@ -151,3 +160,78 @@ def test_skip_checks_makes_a_second_masked_update_evidence(cluster):
         client.submit_update(second, 1, skip_checks=True, timeout=TIMEOUT)
     assert caught.value.code == "conflict"
     assert [item.kind for item in client.list_evidence()] == ["conflicting_updates"]
+
+
+def test_second_adapter_stays_masked(cluster, tmp_path):
+    """Two copies of a home upload in one round. Even all seeds of the certified update open only that one."""
+    payloads, client = [], cluster.get_client(MEMBER)
+
+    async def record_payload(*arguments):
+        payloads.append(await build_round_payload(*arguments))
+        return payloads[-1]
+
+    with mock.patch("fedvault.client.signed_updates.build_round_payload", record_payload):
+        with Client(copy_home(cluster.get_home(MEMBER), tmp_path / "home")) as copy:
+            submit_until_uploaded(copy, cluster.create_update(MEMBER, 2), 1)
+        client.submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT)
+    parameters = PinnedRound.from_head(client.session.ledger.head).get_mask_parameters(client.session)
+    masks = negate_masks(list_masks(parameters, MEMBER, payloads[1].seeds))
+    uncertified, certified = (get_words(item.content, parameters.element_count).copy() for item in payloads)
+    assert is_uniform(uncertified - certified)
+    for words in (uncertified, certified):
+        add_masks(words.view("<u4"), 0, masks)
+    assert is_uniform(uncertified) and not is_uniform(certified)
+
+
+def fail_round(cluster):
+    """End the decided round without a model, as if its seeds had reached only a lying aggregator."""
+    with run_faulty(cluster, shorten_seed_timeout, cluster.list_names("aggregator")):
+        parent = cluster.get_client().get_model()
+        for member in cluster.members:
+            cluster.get_client(member).submit_update(cluster.create_update(member, 1), 1, timeout=TIMEOUT)
+        cluster.kill(*cluster.list_names("inspector"))
+        ControlledRound(cluster).close()
+        assert cluster.get_client().wait_for_parent(2, TIMEOUT).fingerprint == parent.fingerprint
+    cluster.start()
+
+
+@pytest.mark.parametrize("event", ["failure", "rollback", "second_task"])
+def test_decided_adapter_is_never_summed_again(create_cluster, tmp_path, event):
+    rounds = MANUAL_CLOSE if event == "failure" else {}
+    cluster = create_cluster(aggregation={"privacy": "masked"}, rounds=rounds)
+    cluster.get_client().get_model().save(tmp_path / "model")
+    update, task = cluster.create_update(MEMBER, 1), "second" if event == "second_task" else "default"
+    copy_home(cluster.get_home(MEMBER), tmp_path / "home")
+    (fail_round if event == "failure" else Cluster.run_round)(cluster)
+    if event == "rollback":
+        execute_proposal(cluster, "--rollback", 0)
+    elif event == "second_task":
+        create_task(cluster, task, model=tmp_path / "model")
+    client = cluster.get_client(MEMBER, task)
+    parent = client.get_model()
+    near_copy = {name: values * (1 + 2**-20) for name, values in update.items()}
+    with Client(tmp_path / "home", task=task) as copy:
+        for sender, tensors, options in (
+            (client, update, {}),
+            (client, near_copy, {}),
+            (copy, update, {}),
+            (copy, update, {"skip_checks": True}),
+        ):
+            with pytest.raises(RefusedError, match="became an input of a model") as caught:
+                sender.submit_update(tensors, parent=parent, timeout=TIMEOUT, **options)
+            assert caught.value.code == "replay"
+    certificate = client.submit_update(
+        cluster.create_update(MEMBER, 2, parent), parent=parent, timeout=TIMEOUT
+    )
+    assert certificate.round_number == parent.next_round
+
+
+@pytest.mark.parametrize("factor", [1, 1 + 2**-20])
+def test_adapter_of_an_undecided_round_is_masked_again(cluster, factor):
+    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
+    parent = client.get_model()
+    first = client.submit_update(update, parent=parent, timeout=TIMEOUT)
+    execute_proposal(cluster, "--rollback", 0)
+    tensors = {name: values * factor for name, values in update.items()}
+    second = client.submit_update(tensors, parent=parent, timeout=TIMEOUT)
+    assert second.round_number == 2 and second.fingerprint != first.fingerprint

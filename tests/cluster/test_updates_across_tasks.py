@@ -2,22 +2,21 @@
 
 import asyncio
 import threading
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedvault import Client, RefusedError, UnavailableError
+from fedvault import Client, RefusedError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
-from fedvault.client.blob_reads import fetch_update
-from fedvault.formats.requests import GetEpochProof
-from fedvault.home import signing_log
-from fedvault.home.signing_log import lock_reservations
+from fedvault.client import submission
+from fedvault.client.near_copies import NearCopyCheck
+from fedvault.formats.requests import FingerprintQuery, GetEpochProof, ReadShard, RunQuery
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.shard_writer import Upload
-from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
@@ -92,35 +91,61 @@ def test_comparison_with_another_task_opens_no_further_connection_pool(cluster, 
     assert pools == {session.pool, session.query_pool}
 
 
-def test_update_of_another_task_is_read_once_for_each_compared_update(cluster, tmp_path):
-    update, near_copy = create_near_copies(cluster, tmp_path)
-    submit_update(cluster, "second", update)
-    with mock.patch("fedvault.client.disclosure.fetch_update", wraps=fetch_update) as read:
-        other = cluster.create_update(MEMBER, 3)
-        with mock.patch.object(Upload, "complete", side_effect=CrashError), pytest.raises(CrashError):
-            submit_update(cluster, "default", other)
-        assert read.call_count == 1
-        assert_replay(cluster, "default", near_copy, "nearly equals that of round 1 of task 'second'")
-        assert submit_update(cluster, "default", other).round_number == 2
-        assert read.call_count == 3
+def test_near_copy_in_a_task_created_during_the_upload_is_refused(cluster, tmp_path):
+    cluster.run_round().save(tmp_path)
+    update, reserve_round = cluster.create_update(MEMBER, 2), submission.reserve_round
+
+    def submit_copy_and_reserve(*arguments):
+        create_task(cluster, "second", model=tmp_path)
+        near_copy = {name: values * (1 + 2**-20) for name, values in update.items()}
+        assert_replay(cluster, "second", near_copy, "nearly equals that of round 2, which can become")
+        return reserve_round(*arguments)
+
+    with mock.patch.object(submission, "reserve_round", side_effect=submit_copy_and_reserve) as reserve:
+        assert submit_update(cluster, "default", update).round_number == 2
+    reserve.assert_called_once()
+    assert submit_update(cluster, "second", cluster.create_update(MEMBER, 3)).round_number == 1
 
 
-def submit_during_next_upload(cluster, task, tensors):
-    pending_copies, complete_upload = [tensors], Upload.complete
+def test_one_of_two_simultaneous_near_copies_is_saved(cluster, tmp_path):
+    """Both calls find no sketch before their uploads, and then add theirs at once."""
+    updates, barrier = create_near_copies(cluster, tmp_path), threading.Barrier(2, timeout=TIMEOUT)
 
-    async def submit_copy_and_upload(upload, config):
-        if pending_copies:
-            await asyncio.to_thread(submit_update, cluster, task, pending_copies.pop())
-        return await complete_upload(upload, config)
+    def find_no_candidate(check):
+        barrier.wait()
+        return False
 
-    return mock.patch.object(Upload, "complete", submit_copy_and_upload)
+    with (
+        mock.patch.object(NearCopyCheck, "has_candidates", find_no_candidate),
+        ThreadPoolExecutor() as executor,
+    ):
+        futures = {
+            task: executor.submit(submit_update, cluster, task, tensors)
+            for task, tensors in zip(("default", "second"), updates, strict=True)
+        }
+        ((task, error),) = ((task, error) for task, item in futures.items() if (error := item.exception()))
+    assert error.code == "replay" and "nearly equals" in str(error)
+    assert submit_update(cluster, task, cluster.create_update(MEMBER, 3)).task == task
 
 
-def test_near_copy_that_is_saved_during_the_upload_gets_the_update_refused(cluster, tmp_path):
-    update, near_copy = create_near_copies(cluster, tmp_path)
-    with submit_during_next_upload(cluster, "second", near_copy):
-        assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
-    assert submit_update(cluster, "default", cluster.create_update(MEMBER, 3)).round_number == 2
+def test_tasks_with_the_same_parent_read_no_update_and_query_no_other_task(cluster, tmp_path):
+    cluster.get_client().get_model().save(tmp_path)
+    tasks, call, request_counts = ("second", "third", "fourth"), ConnectionPool.call, []
+    for task in tasks:
+        create_task(cluster, task, model=tmp_path)
+
+    def count_request(pool, endpoint, request, *arguments, **options):
+        if isinstance(request, ReadShard | RunQuery):
+            request_counts[-1][type(getattr(request, "query", request))] += 1
+        return call(pool, endpoint, request, *arguments, **options)
+
+    for task in tasks:
+        client = cluster.get_client(MEMBER, task)
+        parent = client.get_model(timeout=TIMEOUT)
+        request_counts.append(Counter())
+        with mock.patch.object(ConnectionPool, "call", count_request):
+            client.submit_update(cluster.create_update(MEMBER, 1, parent), parent=parent, timeout=TIMEOUT)
+    assert [set(counts) for counts in request_counts] == [{FingerprintQuery}] * len(tasks)
 
 
 def test_near_copy_of_an_update_without_a_certificate_yet_is_refused(cluster, tmp_path):
@@ -133,82 +158,7 @@ def test_near_copy_of_an_update_without_a_certificate_yet_is_refused(cluster, tm
     assert submit_update(cluster, "default", update).round_number == 2
 
 
-def reserve_without_stored_update(cluster, update):
-    """Reserve round 2 of `default` as release 0.2 did. No other process can read `update`."""
-    client = cluster.get_client(MEMBER, "default")
-    payload = build_payload(update, client.session.definition.spec)
-    signing_log.reserve_round(client.home, 2, compute_fingerprint(payload))
-
-
-def test_retry_of_an_unreadable_update_is_refused_after_its_near_copy(cluster, tmp_path):
-    update, near_copy = create_near_copies(cluster, tmp_path)
-    reserve_without_stored_update(cluster, update)
-    submit_update(cluster, "second", near_copy)
-    assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
-
-
-def test_retry_of_an_unreadable_update_is_refused_if_a_near_copy_is_saved_during_it(cluster, tmp_path):
-    update, near_copy = create_near_copies(cluster, tmp_path)
-    reserve_without_stored_update(cluster, update)
-    with submit_during_next_upload(cluster, "second", near_copy):
-        assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
-
-
-def test_retry_of_an_unreadable_update_makes_it_readable_for_other_tasks(cluster, tmp_path):
-    update, near_copy = create_near_copies(cluster, tmp_path)
-    reserve_without_stored_update(cluster, update)
-    ledger = cluster.get_client(MEMBER, "default").session.ledger
-    with mock.patch.object(ledger, "submit_record", side_effect=CrashError), pytest.raises(CrashError):
-        submit_update(cluster, "default", update)
-    assert_replay(cluster, "second", near_copy, "nearly equals that of round 2, which can become")
-    assert submit_update(cluster, "default", update).round_number == 2
-
-
-def test_near_copy_in_a_task_created_just_before_the_reservation_gets_the_update_refused(cluster, tmp_path):
-    cluster.run_round().save(tmp_path)
-    update, is_first_call = cluster.create_update(MEMBER, 2), True
-
-    def submit_copy_and_reserve(*arguments):
-        nonlocal is_first_call
-        if is_first_call:
-            is_first_call = False
-            create_task(cluster, "second", model=tmp_path)
-            submit_update(cluster, "second", {name: values * (1 + 2**-20) for name, values in update.items()})
-        return signing_log.reserve_round(*arguments)
-
-    with mock.patch("fedvault.client.submission.reserve_round", submit_copy_and_reserve):
-        assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
-    assert submit_update(cluster, "default", cluster.create_update(MEMBER, 3)).round_number == 2
-
-
-def test_unreadable_update_without_a_certificate_blocks_only_its_near_copy(cluster, tmp_path):
-    update, near_copy = create_near_copies(cluster, tmp_path)
-    ledger = cluster.get_client(MEMBER, "default").session.ledger
-    with mock.patch.object(ledger, "submit_record", side_effect=CrashError), pytest.raises(CrashError):
-        submit_update(cluster, "default", update)
-    error = UnavailableError("the holders are down")
-    with mock.patch("fedvault.client.disclosure.fetch_interrupted_update", side_effect=error):
-        assert_replay(cluster, "second", near_copy, "nearly equals that of round 2, which can become")
-        assert submit_update(cluster, "second", cluster.create_update(MEMBER, 3)).round_number == 1
-
-
-def test_reservations_of_one_home_exclude_each_other(cluster):
-    home, events = cluster.get_client(MEMBER).home, []
-
-    async def hold_lock(name):
-        async with lock_reservations(home):
-            events.append(name)
-            await asyncio.sleep(0)
-            events.append(name)
-
-    async def hold_locks():
-        await asyncio.gather(hold_lock("first"), hold_lock("second"))
-
-    asyncio.run(hold_locks())
-    assert events == ["first", "first", "second", "second"]
-
-
-def submit_from_copy_before_next_record(cluster, directory, tensors, **options):
+def submit_from_copy_before_next_record(cluster, directory, tensors):
     """A copy of the home saves `tensors` in `second` while a record for `default` is on its way."""
     copy_home(cluster.get_home(MEMBER), directory)
     ledger = cluster.get_client(MEMBER, "default").session.ledger
@@ -217,7 +167,7 @@ def submit_from_copy_before_next_record(cluster, directory, tensors, **options):
     def submit_from_copy():
         with Client(directory, task="second") as copy:
             parent = copy.get_model(timeout=TIMEOUT)
-            copy.submit_update(pending_updates.pop(), parent=parent, timeout=TIMEOUT, **options)
+            copy.submit_update(pending_updates.pop(), parent=parent, timeout=TIMEOUT)
 
     async def submit_copy_and_record(record):
         if pending_updates:
@@ -225,14 +175,6 @@ def submit_from_copy_before_next_record(cluster, directory, tensors, **options):
         return await submit_record(record)
 
     return mock.patch.object(ledger, "submit_record", submit_copy_and_record)
-
-
-def test_near_copies_from_two_copies_of_a_home_are_not_saved_in_two_tasks(cluster, tmp_path):
-    """The copy does not look for simultaneous uploads, so only the ledger orders the two updates."""
-    update, near_copy = create_near_copies(cluster, tmp_path / "model")
-    with submit_from_copy_before_next_record(cluster, tmp_path / "home", near_copy, skip_checks=True):
-        assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
-    assert read_head(cluster).state.round.find_update(MEMBER) is None
 
 
 def test_different_updates_from_two_copies_of_a_home_are_saved_in_two_tasks(cluster, tmp_path):

@@ -201,15 +201,11 @@ def test_update_revoked_under_version_1_is_refused_even_on_its_own_parent(upgrad
         resubmit_update(upgraded_cluster, 2, "member-00", tmp_path / "parent")
     with pytest.raises(RefusedError, match="round 2, where it became an input of a model"):
         resubmit_update(upgraded_cluster, 2, "member-01", tmp_path / "parent")
-    tensors = upgraded_cluster.get_client().get_update(2, "member-01").tensors
-    near_copy = {name: values * (1 + 2**-20) for name, values in tensors.items()}
-    with pytest.raises(RefusedError, match="that of round 2, which became an input of a model"):
-        upgraded_cluster.get_client("member-01").submit_update(near_copy, parent=tmp_path / "parent")
     assert upgraded_cluster.run_round().round_number == 6
 
 
 def test_one_validator_cannot_hide_a_revoked_update_of_version_1(upgraded_cluster):
-    """The ledger cannot refuse it, and without a rollback the client does not look for near copies."""
+    """The ledger cannot refuse it, and the home has no sketch of it."""
     parent = upgraded_cluster.get_client().get_model()
     with (
         run_faulty(upgraded_cluster, hide_fingerprints, ["member-00-validator"]),

@@ -26,7 +26,7 @@ from tests.support.faulty_servers import spawn_faulty
 from tests.support.loop_volumes import LoopVolume, unshare_mounts
 
 # The keys stay outside, because the run's own process uses them for governance during an outage.
-CLIENT_DIRECTORY_NAMES = ("signed", "training", "cache")
+CLIENT_DIRECTORY_NAMES = ("signed", "outbox", "training", "cache")
 POWER_LOSS_WEIGHTS = {"power_loss": 24, "power_loss_all": 3}
 MIN_TOTAL_LOSSES_PER_PHASE = 2
 

@@ -4,11 +4,28 @@ from unittest import mock
 
 import pytest
 
+from fedvault.remote.shard_writer import Upload
 from tests.cluster.harness import TIMEOUT
 
 
 class CrashError(Exception):
     """Stands for the end of the process."""
+
+
+def list_outbox_files(home):
+    return sorted(home.glob("outbox/*/*"))
+
+
+def submit_until_uploaded(client, update, *arguments, **options):
+    """Fail to submit `update`, after its upload and before the round is reserved for it."""
+    complete_upload = Upload.complete
+
+    async def upload_and_crash(upload, config):
+        await complete_upload(upload, config)
+        raise CrashError
+
+    with mock.patch.object(Upload, "complete", upload_and_crash), pytest.raises(CrashError):
+        client.submit_update(update, *arguments, timeout=TIMEOUT, **options)
 
 
 def submit_until_reserved(cluster, member, update, round_number=1, parent=None):

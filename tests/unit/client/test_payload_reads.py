@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from fedvault.client import blob_reads, disclosure, upgraded_updates
+from fedvault.client import blob_reads, upgraded_updates
 from fedvault.client.results import Update
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blobs import SEGMENT_ELEMENTS, BlobHeader, Code, PayloadShape
@@ -86,23 +86,6 @@ def test_update_of_any_shape_is_read_and_saved_but_has_no_tensors(monkeypatch, t
 def test_retries_continue_a_read_that_no_attempt_can_finish(monkeypatch):
     shape = PayloadShape(100, 8 * SEGMENT_ELEMENTS, 2)
     assert read_payload(monkeypatch, shape, max_stripes=3) == create_payload(shape)
-
-
-@pytest.mark.parametrize("payload", [b"", b"malformed"])
-def test_malformed_earlier_update_is_not_compared_with_a_new_one(monkeypatch, payload):
-    async def iterate_child_rounds(*arguments):
-        yield MagicMock(end_index=None, find_update=lambda _: entry, get_input_set=lambda: [entry])
-
-    entry, session, head = MagicMock(), MagicMock(definition=GENESIS, genesis=GENESIS), MagicMock()
-    head.state.round.number, head.state.round.parent.round_number = 2, 0
-    session.ledger = AsyncMock(task=DEFAULT_TASK, get_round_id=int, run_query=AsyncMock(return_value=[0]))
-    fetch_update = AsyncMock(return_value=MagicMock(payload=memoryview(payload)))
-    monkeypatch.setattr(disclosure, "iterate_child_rounds", iterate_child_rounds)
-    monkeypatch.setattr(disclosure, "fetch_update", fetch_update)
-    monkeypatch.setattr(disclosure, "read_model", AsyncMock())
-    monkeypatch.setattr(disclosure, "has_other_tasks", AsyncMock(return_value=False))
-    asyncio.run(disclosure.check_near_copies(session, head, memoryview(bytes(GENESIS.update_length))))
-    fetch_update.assert_awaited_once()
 
 
 @pytest.mark.parametrize("outcome", [MagicMock(payload=bytes(9)), InvalidBlobError("no key opens it")])

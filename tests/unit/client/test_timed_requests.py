@@ -10,8 +10,8 @@ import pytest
 
 from fedvault.audit.online.ledger_files import fetch_round_end
 from fedvault.audit.online.live import LiveCluster
-from fedvault.client.disclosure import check_version_1_use
 from fedvault.client.ledger_reads import fetch_revocations
+from fedvault.client.replays import check_version_1_use
 from fedvault.formats.blobs import Blob, BlobHeader, Code, ReceiptClaim
 from fedvault.formats.repair import EmptyStartRecord
 from fedvault.remote.blob_lookup import find_certified
