@@ -235,3 +235,5 @@ def test_adapter_of_an_undecided_round_is_masked_again(cluster, factor):
     tensors = {name: values * factor for name, values in update.items()}
     second = client.submit_update(tensors, parent=parent, timeout=TIMEOUT)
     assert second.round_number == 2 and second.fingerprint != first.fingerprint
+    client.revoke_update(1, "test", timeout=TIMEOUT)
+    assert client.get_outcome(2).state == ("revoked" if factor == 1 else "pending")

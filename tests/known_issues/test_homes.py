@@ -45,7 +45,8 @@ def test_crashed_uploads_from_fresh_homes_do_not_lock_the_member_out(cluster):
         for seed in range(2 * MAX_UNCERTIFIED_SHARDS_PER_MEMBER):
             with mock.patch.object(Upload, "complete", upload_and_crash), pytest.raises(CrashError):
                 submit_update(seed)
-            cluster.delete_from_home(MEMBER, "training")
+            for name in ("outbox", "training"):
+                cluster.delete_from_home(MEMBER, name)
     except (RefusedError, UnavailableError) as error:
         assert error.code == "no_capacity"
         raise KnownIssueError("the member misses the round") from error

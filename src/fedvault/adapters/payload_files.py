@@ -8,8 +8,19 @@ from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import prefix_errors
 from fedvault.adapters.sources import open_tensor_file
 from fedvault.errors import InvalidInputError
-from fedvault.formats.spec import AdapterSpec, TensorSpec
+from fedvault.formats.spec import HEADER_LENGTH_BYTES, AdapterSpec, TensorSpec, build_masked_header
 from fedvault.shards.fingerprints import compute_fingerprint
+
+
+def _is_masked_payload(payload: memoryview) -> bool:
+    header_bytes = HEADER_LENGTH_BYTES + int.from_bytes(payload[:HEADER_LENGTH_BYTES], "little")
+    word_count, remainder = divmod(len(payload) - header_bytes, 4)
+    return word_count >= 0 and not remainder and payload[:header_bytes] == build_masked_header(word_count)
+
+
+def _map_file(path: Path) -> memoryview:
+    with path.open("rb") as file:
+        return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
 
 def compute_file_fingerprint(path: Path) -> bytes:
@@ -19,11 +30,12 @@ def compute_file_fingerprint(path: Path) -> bytes:
             path = find_adapter_directory(path) / WEIGHTS_FILE
         elif path.exists() and not path.is_file():
             raise InvalidInputError("not a regular file")
+        if path.is_file() and path.stat().st_size and _is_masked_payload(payload := _map_file(path)):
+            return compute_fingerprint(payload)
         with open_tensor_file(path) as sources:
             tensors = tuple(TensorSpec(name, sources[name].shape) for name in sorted(sources))
             dtype = next((source.dtype.name for source in sources.values()), None)
-        with path.open("rb") as file:
-            payload = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        payload = _map_file(path)
         if not PayloadLayout(AdapterSpec("float32", tensors, ""), dtype).matches(payload):
             raise InvalidInputError(
                 "not a canonical payload, which has sorted tensors of one dtype and no metadata; expected "

@@ -9,8 +9,10 @@ from fedvault.client.upgraded_updates import find_upgraded_copy
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import Tag, shorten_text
 from fedvault.formats.records import Record, get_record_subject
+from fedvault.formats.requests import FingerprintQuery
 from fedvault.formats.round_records import Revocation, RevocationRecord, UpdateRecord
 from fedvault.formats.signatures import SigningKey
+from fedvault.formats.state import FingerprintEntry
 from fedvault.ledger.retractions import find_revocation_index, get_annulment_prefix
 from fedvault.remote.blob_lookup import find_certified
 from fedvault.remote.ledger_client import Head
@@ -35,6 +37,13 @@ async def _revoke_certificate(session: Session, round_number: int, reason: str) 
     statement = located.proof.record.signed.statement
     # One validator's head could precede an annulment.
     head = await session.ledger.read_barrier()
+    if statement.masking:
+        # Each round masks an adapter anew, and the ledger revokes its latest certificate first.
+        query = FingerprintQuery(member, statement.adapter_fingerprint)
+        latest: FingerprintEntry | None = await session.ledger.run_query(query, FingerprintEntry | None, head)
+        if latest and latest.task == statement.task and latest.round_number > round_number:
+            await _revoke_certificate(session, latest.round_number, reason)
+            head = await session.ledger.read_barrier()
     # The record of an earlier revocation may be a proposal's last approval, which by itself proves nothing.
     earlier = await fetch_revocations(session.ledger, head.state, located.proof.ledger_index)
     if (ledger_index := find_revocation_index(earlier, member, statement.fingerprint)) is not None:

@@ -69,6 +69,8 @@ UPLOAD_RETRY_SECONDS = 0.5
 REINSTATEMENT_TIMEOUT_SECONDS = 2 * MAX_PROBE_INTERVAL_SECONDS
 # Meanwhile, a disk may be freed or the round may close.
 FULL_STORE_RETRY_SECONDS = 5.0
+# A read barrier then follows, whose error says whether the quorum is down or has lost blocks.
+HEAD_TIMEOUT_SECONDS = 1.0
 # No retry reverses these refusals. After any other, the home still needs an update that it has signed.
 _FINAL_ERROR_CODES = ("conflict", "replay", "round_closed", "task_finished")
 
@@ -330,6 +332,9 @@ class Submission:
                 if not task.done():
                     set_stage(stage, code)
                 await task
+        if self.ledger.verifier.epoch > self.ledger.head.state.epoch:
+            # A quorum with old disks would reserve and commit in the epoch that has ended.
+            await self.ledger.read_barrier()
         if self._is_repeated_update:
             # The earlier certificate may have been revoked during the upload.
             await check_earlier_use(self.session, self.head, self.update)
@@ -391,15 +396,18 @@ async def _read_head(session: Session, origin: Origin, may_be_provisional: bool)
     # One validator's head may precede a rotation, and would then select the replaced secret.
     has_one_secret = len(session.home.load_secrets("decryption")) <= 1
     may_be_provisional &= session.is_task_named or origin.parent_task is not None
-    if has_one_secret and (may_be_provisional or origin.round_number or origin.max_round):
-        head = await ledger.wait_for_head(ledger.head.header.height)
-        current, names_parent = head.state.round, origin.names_parent_of(head.state.round)
-        if not origin.parents or (names_parent and current.number == origin.max_round):
-            return head, False
-        is_open = current.phase == "open" and not current.find_update(session.home.name)
-        # The head may lack a rollback of another task, which `check_named_parents` needs.
-        if may_be_provisional and names_parent and is_open and not await has_other_tasks(session, head):
-            return head, origin.max_round is None or current.number < origin.max_round
+    has_fixed_round = origin.round_number is not None or origin.max_round is not None
+    with suppress(TimeoutError):
+        if has_one_secret and (may_be_provisional or has_fixed_round):
+            async with asyncio.timeout(None if has_fixed_round else HEAD_TIMEOUT_SECONDS):
+                head = await ledger.wait_for_head(ledger.head.header.height)
+            current, names_parent = head.state.round, origin.names_parent_of(head.state.round)
+            if not origin.parents or (names_parent and current.number == origin.max_round):
+                return head, False
+            is_open = current.phase == "open" and not current.find_update(session.home.name)
+            # The head may lack a rollback of another task, which `check_named_parents` needs.
+            if may_be_provisional and names_parent and is_open and not await has_other_tasks(session, head):
+                return head, origin.max_round is None or current.number < origin.max_round
     return await ledger.read_barrier(), False
 
 
