@@ -15,11 +15,18 @@ from tests.adversary.run import STRATEGIES, start_run
 @click.option("--cycles", "cycle_count", type=click.IntRange(1), default=10, show_default=True)
 @click.option("--plant", "planted_bug", type=click.Choice(list(PLANTED_BUGS)), help="A fix to revert.")
 @click.option("--members-aggregate", is_flag=True, help='Found the cluster with aggregators = "members".')
-def main(strategy, seed, cycle_count, planted_bug, members_aggregate):
+@click.option("--masked", "is_masked", is_flag=True, help="Mask the rounds, with three inspectors.")
+def main(strategy, seed, cycle_count, planted_bug, members_aggregate, is_masked):
     with (
         tempfile.TemporaryDirectory(prefix="fedvault-adversary-") as directory,
         start_run(
-            Path(directory) / "cluster", strategy, seed, cycle_count, planted_bug or "", members_aggregate
+            Path(directory) / "cluster",
+            strategy,
+            seed,
+            cycle_count,
+            planted_bug or "",
+            members_aggregate,
+            is_masked,
         ) as run,
     ):
         try:

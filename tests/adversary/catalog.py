@@ -4,6 +4,7 @@ from typing import get_args
 
 from fedvault.consensus.messages import Message
 from fedvault.formats.aggregator_requests import AggregatorRequest
+from fedvault.formats.inspector_requests import InspectorRequest
 from fedvault.formats.records import Record
 from fedvault.formats.requests import GetStatus
 from fedvault.formats.storage_requests import StorageRequest
@@ -16,6 +17,7 @@ UNIONS_BY_CHANNEL = {
     "consensus": Message,
     "storage": StorageRequest,
     "aggregator": AggregatorRequest,
+    "inspector": InspectorRequest,
 }
 # By label, such as "record.EditRecord": (channel, type).
 MESSAGE_TYPES = {

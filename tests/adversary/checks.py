@@ -21,6 +21,7 @@ from fedvault.shards.hashes import compute_shard_root, hash_chunk
 from tests.adversary.view import LedgerView
 from tests.cluster.harness import TIMEOUT
 from tests.support.faulty_rounds import compute_expected_model, flatten_tensors
+from tests.support.masked_words import assert_model_is_mean
 from tests.support.memory_store import MemoryStore
 
 # A rotation that is due in round r may leave the old generation to the rounds before r + KEY_GRACE_ROUNDS.
@@ -132,13 +133,30 @@ class Checker:
                 if item.round_number == current.number
             }
             inputs = {item.member: item.fingerprint for item in model.manifest.inputs}
-            updates = [current.updates[member] for member in saved]
-            if inputs.pop(liar, None):
-                updates.append(self._auditor.get_update(current.number, liar, timeout=TIMEOUT).tensors)
+            has_liar = inputs.pop(liar, None)
             require(inputs == saved, f"models: model {current.number} has {inputs=}, expected {saved}")
+            if self.view.config.is_masked:
+                self._check_masked_model(current, model)
+                continue
+            updates = [current.updates[member] for member in saved]
+            if has_liar:
+                updates.append(self._auditor.get_update(current.number, liar, timeout=TIMEOUT).tensors)
             expected = compute_expected_model(self.view.config.rule, current.parent.tensors, updates)
             is_correct = np.allclose(flatten_tensors(model.tensors), expected, rtol=2e-7, atol=1e-9)
             require(is_correct, f"models: model {current.number} is not the aggregate of its inputs")
+
+    def _check_masked_model(self, current, model):
+        """The liar's words are zeros. A step is below a millionth of the largest weighted norm."""
+        parent, inputs = flatten_tensors(current.parent.tensors), model.manifest.inputs
+        deltas = [
+            (flatten_tensors(current.updates[item.member]) - parent)
+            * item.clip_factor
+            * (item.member != self.view.name)
+            for item in inputs
+        ]
+        weights = [item.weight for item in inputs]
+        step = max(weights) * max(map(np.linalg.norm, deltas)) / 1e6
+        assert_model_is_mean(flatten_tensors(model.tensors), parent, deltas, weights, step)
 
     def check_reader(self, name):
         """The new auditor `name` must read the latest model and one of its honest inputs."""

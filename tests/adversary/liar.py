@@ -13,7 +13,7 @@ from fedvault.consensus.pool import ROUND_RECORD_TYPES, RecordPool
 from fedvault.consensus.replica import Replica
 from fedvault.formats.governance import ProposalRecord
 from fedvault.formats.records import Record, get_record_subject
-from fedvault.formats.round_records import DecisionRecord, ModelRecord, TimedCloseRecord
+from fedvault.formats.round_records import DecisionRecord, MaskedModelRecord, ModelRecord, TimedCloseRecord
 from fedvault.home.directory import Home
 from fedvault.ledger.governance_changes import get_public_keys
 from tests.adversary.catalog import MESSAGE_TYPES
@@ -39,16 +39,19 @@ CLOSED_ROUND_LABELS = (
     *("validator.ReportAbsence", "record.AbsenceRecord", "record.DecisionRecord"),
     *("validator.ReportOverdue", "record.OverdueRecord", "aggregator.ReadRetainedStripe"),
     *("aggregator.RoundReport", "aggregator.RoundReport", "aggregator.GetModelTable"),
+    *("inspector.GetReleasedSeeds", "record.FailureRecord"),
 )
 # By the type of a committed record: the messages that follow it, because its phase of the round is short.
 PHASE_LABELS = {
     TimedCloseRecord: CLOSED_ROUND_LABELS,
     DecisionRecord: CLOSED_ROUND_LABELS,
     ModelRecord: ("storage.StoreShard",) * 12,
+    MaskedModelRecord: ("storage.StoreShard",) * 12 + ("inspector.InspectUpdate",) * 3,
 }
 # By request: the messages that depend on its reply, and that follow it at once.
 DEPENDENT_LABELS = {
-    "storage.StoreShard": ("aggregator.AnnounceUpdate", "record.UpdateRecord"),
+    "storage.StoreShard": ("aggregator.AnnounceUpdate", "record.UpdateRecord", "record.MaskedUpdateRecord"),
+    "inspector.InspectUpdate": ("record.MaskedUpdateRecord",),
     "storage.StoreRepairedShard": ("record.RelocationRecord",),
     "validator.ReportAbsence": ("record.AbsenceRecord",),
     "aggregator.ConfirmGroupKey": ("record.KeyGenerationRecord",),

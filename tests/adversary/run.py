@@ -37,6 +37,7 @@ from tests.adversary.planted_bugs import plant_bug
 from tests.adversary.workload import Workload
 from tests.cluster.harness import run_cluster, wait_until, write_sliced_layout
 from tests.support.faulty_servers import spawn_faulty
+from tests.support.masked_rounds import INSPECTORS, MASKED
 from tests.support.storage import set_node_states
 
 MEMBER_COUNT = 5
@@ -103,7 +104,8 @@ class Run:
             workload.wait_until(
                 "coverage", "the liar's traffic", lambda: has_coverage(self.read_report()["counts"])
             )
-            checker.check_confidentiality(removal_round)
+            if not checker.view.config.is_masked:
+                checker.check_confidentiality(removal_round)
             checker.check_rotations()
             checker.check_reader(auditor)
             checker.check_durability()
@@ -141,10 +143,14 @@ class Run:
 
 
 @contextmanager
-def start_run(directory, strategy, seed, cycle_count=1, planted_bug="", members_aggregate=False):
+def start_run(
+    directory, strategy, seed, cycle_count=1, planted_bug="", members_aggregate=False, is_masked=False
+):
     """Yield a Run in `directory`, whose random liar spreads its budgets over `cycle_count` cycles."""
     layout = write_sliced_layout(directory.parent, SLICE_COUNT)
-    settings = SETTINGS | ({"aggregation": {"aggregators": "members"}} if members_aggregate else {})
+    aggregation = {"aggregators": "members"} if members_aggregate else {}
+    aggregation |= MASKED | {"inspectors": INSPECTORS} if is_masked else {"privacy": "plaintext"}
+    settings = SETTINGS | {"aggregation": aggregation}
     with run_cluster(directory, MEMBER_COUNT, layout=layout, start=False, **settings) as cluster:
         config = cluster.genesis.config
         home = Home(cluster.get_home(config.aggregators[seed % len(config.aggregators)]))

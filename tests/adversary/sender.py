@@ -10,6 +10,7 @@ from fedvault.formats import requests
 from fedvault.formats import storage_requests as storage
 from fedvault.formats.aggregator_requests import ReadRetainedStripe
 from fedvault.formats.blobs import Blob
+from fedvault.formats.inspector_requests import GetReleasedSeeds, InspectUpdate
 from fedvault.formats.model_requests import (
     ExpectModel,
     GetModelTable,
@@ -38,9 +39,15 @@ NODE_REQUEST_TYPES = (
     ReadModelShard,
 )
 MEMBER_REQUEST_TYPES = (requests.AnnounceUpdate, GetModelTable, ReadModelSlice)
-AGGREGATOR_REQUEST_TYPES = (ExpectModel, PullModelShard, requests.ReportAbsence, requests.ReportOverdue)
+AGGREGATOR_REQUEST_TYPES = (
+    ExpectModel,
+    PullModelShard,
+    requests.ReportAbsence,
+    requests.ReportOverdue,
+    GetReleasedSeeds,
+)
 # These take effect only if several servers get them.
-BROADCAST_TYPES = (requests.AnnounceUpdate, requests.ReportAbsence, storage.DateNodeChange)
+BROADCAST_TYPES = (requests.AnnounceUpdate, requests.ReportAbsence, storage.DateNodeChange, InspectUpdate)
 CONNECTION_KEY_NAMES = ("client", "admin", "submit", "validator", "aggregator", "storage-0", "storage-1")
 
 
@@ -125,6 +132,8 @@ class Sender:
         servers = [(member.name, member.validator) for member in config.validators]
         if channel == "aggregator":
             servers = [(name, item.endpoint) for name, item in config.active_aggregators.items()]
+        if channel == "inspector":
+            servers = [(name, item.endpoint) for name, item in config.active_inspectors.items()]
         return [server for server in servers if server[0] != self._view.name]
 
     def _create_body(self, message):
@@ -144,7 +153,7 @@ class Sender:
         if key.public_key not in self._pools:
             self._pools[key.public_key] = ConnectionPool(key)
         if channel != "consensus" and not isinstance(message, BROADCAST_TYPES):
-            servers = [self._random.choice(servers)]
+            servers = servers and [self._random.choice(servers)]
         return [
             self._call_server(self._pools[key.public_key], *server, channel, message) for server in servers
         ]

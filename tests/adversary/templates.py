@@ -15,10 +15,13 @@ from fedvault.formats.blobs import MODEL_MEMBER, Blob, BlobHeader, Receipt, list
 from fedvault.formats.config import GROUPS, Aggregator, Auditor, Endpoint, LossHistory, Member, StorageNode
 from fedvault.formats.encoding import decode, decode_typed
 from fedvault.formats.evaluations import MAX_METRIC_COUNT, Evaluation, EvaluationWithdrawalRecord
+from fedvault.formats.inspector_requests import InspectUpdate
 from fedvault.ledger.governance_changes import get_endpoints
 from fedvault.ledger.readers import list_reader_keys, list_round_recipients
 from fedvault.ledger.repair import create_move_claim, find_movable_shards
 from fedvault.ledger.restarts import create_restart_record
+from fedvault.masking.rounds import MaskParameters
+from fedvault.masking.seeds import derive_seeds
 from fedvault.shards import keys
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import encode_payload
@@ -29,6 +32,7 @@ from tests.adversary.change_templates import ChangeTemplates
 from tests.adversary.mutation import UNSIGNED
 from tests.adversary.round_templates import RoundTemplates
 from tests.adversary.shapes import list_mismatched_shapes
+from tests.support.masked_words import mask_words
 
 # A selected blob is at most one of these many rounds older than the latest model.
 ROUND_OFFSETS = (0, 10, 10)
@@ -46,7 +50,7 @@ class Templates:
     def __init__(self, view, signer, mutator):
         self._view, self._signer, self._mutator = view, signer, mutator
         self._generator, self._choice = mutator.generator, mutator.generator.choice
-        self._statement = None
+        self._statement, self._seeds = None, b""
         # By blob, for the member's own updates: (hash table, shards).
         self.encodings = {}
         # By request type: (the server's member, the request, the encoded reply).
@@ -69,12 +73,22 @@ class Templates:
         }
         return build_payload(tensors, genesis.spec), genesis.update_shape
 
-    def encode_update(self, payload, shape):
+    def _generate_masked_statement(self):
+        """The words are zeros, so the checks know the update whatever its claims become."""
+        view, head = self._view, self._view.ledger.head
+        parameters = MaskParameters.from_round(view.genesis, head.round_config, head.state.masked_round)
+        secret, salt = self._signer.secrets["decryption"][-1], self._generator.randbytes(32)
+        self._seeds = derive_seeds(parameters, view.name, secret, salt)
+        words, norm = np.zeros(parameters.element_count, np.int32), 2.0 ** self._choice((-64, -2, 64))
+        masked = mask_words(parameters, view.name, self._seeds, words, norm)
+        return self.encode_update(masked.payload, view.genesis.masked_shape, masked.masking)
+
+    def encode_update(self, payload, shape, masking=None):
         """Return the statement of `payload` for the open round, and add its shards to `encodings`."""
         view, config = self._view, self._view.ledger.head.round_config
         content_key = self._generator.randbytes(32)
         header = BlobHeader(view.state.round.number, view.name, shape, config.storage.code)
-        geometry, group_key = Geometry(header), config.get_group_key("updates")
+        geometry, group_key = Geometry(header), config.get_group_key("models" if masking else "updates")
         shards = [memoryview(bytearray(geometry.shard_bytes)) for _ in range(geometry.shard_count)]
         slice_hashes = hash_slices(shape, payload)
         table = encode_payload(
@@ -82,20 +96,23 @@ class Templates:
         )
         blob = Blob(header, compute_shard_root(view.consortium_id, header, table))
         self.encodings[blob] = table, shards
+        public_key = group_key.public_key if masking else group_key.get_round_key(header.round_number)
+        wrapped_key = keys.wrap_content_key(content_key, public_key, view.consortium_id, header)
         return statements.Statement(
             blob,
             combine_slice_hashes(shape, slice_hashes),
             view.state.round.parent.fingerprint,
             view.genesis.spec_digest,
             group_key.generation,
-            keys.wrap_content_key(
-                content_key, group_key.get_round_key(header.round_number), view.consortium_id, header
-            ),
+            statements.MaskedProtection(wrapped_key, masking) if masking else wrapped_key,
         )
 
     def create_statement(self) -> statements.Statement:
         if self._statement is None or self._statement.round_number != self._view.state.round.number:
-            self._statement = self.encode_update(*self._generate_payload())
+            if self._view.state.masked_round:
+                self._statement = self._generate_masked_statement()
+            else:
+                self._statement = self.encode_update(*self._generate_payload())
         return self._statement
 
     def _list_receipts(self):
@@ -129,6 +146,21 @@ class Templates:
 
     def create_update(self) -> round_records.UpdateRecord:
         return round_records.UpdateRecord(self.create_certification_request(), self._list_receipts())
+
+    def create_inspection(self) -> InspectUpdate:
+        return InspectUpdate(self.create_authorization(), self._seeds)
+
+    def create_masked_update(self) -> round_records.MaskedUpdateRecord:
+        """Take the claims of an approved request, which may be a mutant, with all of their approvals."""
+        request, approvals = self.create_certification_request(), defaultdict(dict)
+        for inspector, inspection, reply in self._replies[InspectUpdate]:
+            if (statement := inspection.signed.statement).blob == request.statement.blob:
+                approvals[statement][inspector] = decode(reply, bytes)
+        statement = self._choice([*approvals] or [request.statement])
+        signatures = tuple(statements.MemberSignature(*item) for item in sorted(approvals[statement].items()))
+        return round_records.MaskedUpdateRecord(
+            replace(request, statement=statement), self._list_receipts(), signatures
+        )
 
     def create_announcement(self) -> requests.AnnounceUpdate:
         """Omit some of the holders that have sent no receipt yet."""

@@ -13,7 +13,8 @@ COVERED_LABELS = ("record.EditRecord", "record.ProposalRecord", "record.SecretSh
 
 
 def has_coverage(counts):
-    return counts.keys() == MESSAGE_TYPES.keys() and all(
+    labels = {label for label, (channel, _) in MESSAGE_TYPES.items() if channel != "inspector"}
+    return counts.keys() >= labels and all(
         counts[label].get("committed") and counts[label].get("refused") for label in COVERED_LABELS
     )
 
@@ -25,6 +26,22 @@ def test_promises_hold_with_a_lying_member(tmp_path):
         assert has_coverage(run.read_report()["counts"])
         nodes = [process.name for process in run.checker.honest_processes if process.role == "storage"]
         assert any(get_gauge(run.cluster, name, "relay_sent_bytes_total") for name in nodes)
+
+
+def has_masked_coverage(counts):
+    return counts.keys() == MESSAGE_TYPES.keys() and all(
+        counts[label].get(outcome) and counts[label].get("refused")
+        for label, outcome in (
+            ("record.MaskedUpdateRecord", "committed"),
+            ("inspector.InspectUpdate", "accepted"),
+        )
+    )
+
+
+def test_promises_hold_in_masked_rounds_with_a_lying_member(tmp_path):
+    with start_run(tmp_path / "cluster", "random", seed=0, members_aggregate=True, is_masked=True) as run:
+        run.run_cycle(has_masked_coverage)
+        print(run.format_report())
 
 
 def test_promises_hold_in_a_sweep(tmp_path):
