@@ -152,26 +152,6 @@ class ReserveRound(Struct, frozen=True, tag="reserve_round"):
     is_dry_run: bool = False
 
 
-class StoredUpload(Struct, frozen=True):
-    """An update without a certificate. Its sender has signed `signed`, and `holders` are a hint."""
-
-    signed: SignedStatement
-    holders: Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_SHARD_COUNT)]
-
-
-class RegisterUpload(Struct, frozen=True, tag="register_upload"):
-    """A request to show an upload to the member's submissions in other tasks. It binds the member to nothing.
-
-    From a member. Reply: its latest StoredUpload on the same parent in each other task's open round, or None
-    if the round is already reserved for this update. The validator first waits until it has `min_height`.
-    With `is_withdrawal`, later replies omit `upload` unless the round is reserved for it.
-    """
-
-    upload: StoredUpload
-    min_height: Unsigned
-    is_withdrawal: bool = False
-
-
 class ReportAbsence(RoundScoped, frozen=True, tag="report_absence"):
     """A report to a validator that an aggregator is absent.
 

@@ -111,7 +111,7 @@ class CertificationRequest(SignedStatement, frozen=True, tag="certification_requ
 class ComparedRequest(CertificationRequest, frozen=True, tag="compared_request"):
     """A request whose sender has compared the update with its own on the same parent in other tasks.
 
-    `compared_index` is the ledger index of the latest of those. See `ledger.copies`.
+    `compared_index` is the ledger index of the latest of those. Only version 3 needs it.
     """
 
     compared_index: Unsigned = 0
@@ -126,16 +126,10 @@ def sign_statement(
     statement: Statement,
     holders: tuple[int, ...] | None = None,
     reference: str = "",
-    compared_index: int | None = None,
 ) -> SignedStatement:
     """Return an upload authorization or, with `holders`, a certification request."""
     if holders is None:
         return SignedStatement(statement, key.sign(Tag.STATEMENT, consortium_id, statement))
-    if compared_index is not None:
-        fields = holders, reference, compared_index
-        return ComparedRequest(
-            statement, key.sign(Tag.CERTIFICATION, consortium_id, (statement, *fields)), *fields
-        )
     signature = key.sign(Tag.CERTIFICATION, consortium_id, (statement, holders, reference))
     return CertificationRequest(statement, signature, holders, reference)
 

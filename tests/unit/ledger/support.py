@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import list_holders
-from fedvault.formats.statements import sign_statement
+from fedvault.formats.statements import ComparedRequest
 from fedvault.ledger.rules import apply_record
 from fedvault.ledger.transition import DuplicateRecordError, Transition
 from tests.support.consortium import get_key
@@ -37,6 +37,6 @@ def commit_updates(consortium, ledger, members):
 def sign_as_compared(consortium, record, compared_index):
     """Return the update `record` with a ComparedRequest, under its member's first submit key."""
     statement = record.signed.statement
-    fields = statement, list_holders(record.receipts), "", compared_index
-    key = get_key(statement.member, "submit")
-    return replace(record, signed=sign_statement(key, consortium.consortium_id, *fields))
+    request = ComparedRequest(statement, bytes(64), list_holders(record.receipts), "", compared_index)
+    signature = consortium.sign(get_key(statement.member, "submit").public_key, *request.get_signed_value())
+    return replace(record, signed=replace(request, signature=signature))

@@ -9,7 +9,7 @@ from typing import TypeAlias
 from fedvault.consensus.events import RoundReserved
 from fedvault.errors import DurabilityError, FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.encoding import decode, encode
-from fedvault.formats.requests import ReserveRound, StoredUpload
+from fedvault.formats.requests import ReserveRound
 from fedvault.formats.statements import SignedStatement
 from fedvault.ledger.authorization import check_round_open, check_sender
 from fedvault.ledger.chain import Ledger
@@ -43,10 +43,6 @@ class Reservations:
             logger.warning("ignoring the reservations in %s: %s", path, error)
         self._fingerprints = dict(self._stored)
         self._rounds: set[tuple[str, int]] = set()
-        # By member and task. Only progress depends on these, so they need not outlast a restart.
-        self._uploads: dict[str, dict[str, StoredUpload]] = {}
-        # The member and the task of each entry of `_uploads` that has been withdrawn.
-        self._withdrawn: set[tuple[str, str]] = set()
 
     def _authorize_slot(self, sender: bytes, signed: SignedStatement) -> Slot:
         """Return the slot of `signed`. Raise RefusedError if `sender` may not reserve it for that update."""
@@ -62,41 +58,6 @@ class Reservations:
         if not head.round_config.is_masked:
             check_no_copy(self._ledger.tables, head.state.round, statement.fingerprint)
         return statement.task, statement.round_number, statement.member
-
-    def register_upload(self, sender: bytes, upload: StoredUpload) -> list[StoredUpload] | None:
-        """Return the reply to a RegisterUpload. Raise RefusedError as `reserve_round` does."""
-        statement = upload.signed.statement
-        reserved = self._fingerprints.get(self._authorize_slot(sender, upload.signed))
-        open_rounds = {item.round_id for item in self._ledger.head.state.current_rounds.values()}
-        uploads = self._uploads[statement.member] = {
-            task: item
-            for task, item in self._uploads.get(statement.member, {}).items()
-            if item.signed.statement.round_id in open_rounds
-        }
-        if reserved in (None, statement.fingerprint):
-            uploads[statement.task] = upload
-            self._withdrawn.discard((statement.member, statement.task))
-        if reserved == statement.fingerprint:
-            return None
-        return [
-            item
-            for task, item in uploads.items()
-            if task != statement.task
-            and item.signed.statement.parent == statement.parent
-            and not self._is_withdrawn(item)
-        ]
-
-    def withdraw_upload(self, sender: bytes, upload: StoredUpload) -> None:
-        """Withdraw `upload` unless another has replaced it. Raise RefusedError as `reserve_round` does."""
-        task, _, member = self._authorize_slot(sender, upload.signed)
-        if self._uploads.get(member, {}).get(task) == upload:
-            self._withdrawn.add((member, task))
-
-    def _is_withdrawn(self, upload: StoredUpload) -> bool:
-        """A reservation overrides a withdrawal: another copy of the home may submit the same update."""
-        statement = upload.signed.statement
-        reserved = self._fingerprints.get((statement.task, statement.round_number, statement.member))
-        return (statement.member, statement.task) in self._withdrawn and reserved != statement.fingerprint
 
     async def reserve_round(self, sender: bytes, request: ReserveRound) -> bool:
         """Return whether no other fingerprint is reserved. Raise RefusedError if `sender` may not reserve."""

@@ -69,7 +69,6 @@ CHECK_SECONDS_PER_BYTE = 1e-6
 _DeferredRequest = (
     requests.SubmitRecord
     | requests.ReserveRound
-    | requests.RegisterUpload
     | requests.ReportAbsence
     | requests.ReportOverdue
     | requests.ProbeOwnServers
@@ -310,12 +309,6 @@ class Validator:
                 case requests.ReserveRound(min_height=min_height):
                     await self._queries.wait_for_height(min_height)
                     return await self._reservations.reserve_round(sender, request)
-                case requests.RegisterUpload(upload, min_height, is_withdrawal):
-                    await self._queries.wait_for_height(min_height)
-                    if is_withdrawal:
-                        self._reservations.withdraw_upload(sender, upload)
-                        return None
-                    return self._reservations.register_upload(sender, upload)
                 case requests.ReportAbsence() | requests.ReportOverdue():
                     return await self._absences.answer_report(sender, request)
                 case requests.ProbeOwnServers(timeout_ms):
