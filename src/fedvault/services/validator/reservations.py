@@ -1,28 +1,20 @@
 """Reservations of the open round, which keep two copies of a home from requesting different updates."""
 
 import asyncio
-import logging
 from collections.abc import Callable
 from pathlib import Path
-from typing import TypeAlias
 
 from fedvault.consensus.events import RoundReserved
-from fedvault.errors import DurabilityError, FedvaultError, RefusedError, UnavailableError
-from fedvault.formats.encoding import decode, encode
+from fedvault.errors import DurabilityError, RefusedError, UnavailableError
 from fedvault.formats.requests import ReserveRound
 from fedvault.formats.statements import SignedStatement
 from fedvault.ledger.authorization import check_round_open, check_sender
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.copies import check_no_copy
 from fedvault.network.turns import run_outside_turns
-from fedvault.runtime.files import write_file
 from fedvault.runtime.loop import stop_process
 from fedvault.runtime.tasks import wait_uninterrupted
-
-# The task, the round's number and the member.
-Slot: TypeAlias = tuple[str, int, str]
-
-logger = logging.getLogger(__name__)
+from fedvault.services.validator.reservation_file import ReservationFile, Slot
 
 
 class Reservations:
@@ -33,15 +25,8 @@ class Reservations:
 
     def __init__(self, ledger: Ledger, path: Path, add_event: Callable[[RoundReserved], None]) -> None:
         self._add_event = add_event
-        self._ledger, self._path, self._write_lock = ledger, path, asyncio.Lock()
-        self._stored: dict[Slot, bytes] = {}
-        try:
-            self._stored = dict(decode(path.read_bytes(), list[tuple[Slot, bytes]]))
-        except FileNotFoundError:
-            pass
-        except (OSError, FedvaultError) as error:
-            logger.warning("ignoring the reservations in %s: %s", path, error)
-        self._fingerprints = dict(self._stored)
+        self._ledger, self._file, self._write_lock = ledger, ReservationFile(path), asyncio.Lock()
+        self._fingerprints = dict(self._file.entries)
         self._rounds: set[tuple[str, int]] = set()
 
     def _authorize_slot(self, sender: bytes, signed: SignedStatement) -> Slot:
@@ -73,7 +58,7 @@ class Reservations:
     async def _store_reservation(self, slot: Slot) -> None:
         """One write stores every reservation that has arrived during the previous one."""
         async with self._write_lock:
-            if slot in self._stored:
+            if slot in self._file.entries:
                 return
             rounds = {(task, item.number) for task, item in self._ledger.head.state.current_rounds.items()}
             if rounds != self._rounds:
@@ -86,14 +71,13 @@ class Reservations:
             # A write that continued after a cancellation could replace the next one's file.
             await wait_uninterrupted(write)
             if error := write.result():
-                raise UnavailableError(f"cannot write {self._path}: {error}")
+                raise UnavailableError(f"cannot write {self._file.path}: {error}")
 
     def _write_entries(self, entries: dict[Slot, bytes]) -> OSError | None:
         try:
-            write_file(self._path, encode(list(entries.items())))
+            self._file.write_entries(entries)
         except OSError as error:
             return error
         except DurabilityError as error:
             stop_process(error)
-        self._stored = entries
         return None
