@@ -5,10 +5,19 @@ import json
 from fedvault.formats import governance
 from fedvault.formats.audits import AuditRecord
 from fedvault.formats.key_records import KeyGenerationRecord
+from fedvault.formats.masking import SEED_BYTES
 from fedvault.formats.records import Record
 from fedvault.formats.repair import EmptyStartRecord, NodeLossRecord, NodeStateRecord, OwnNodeStateRecord
 from fedvault.formats.round_ids import describe_task
-from fedvault.formats.round_records import RevocationRecord, TimedCloseRecord, UpdateRecord
+from fedvault.formats.round_records import (
+    FailureRecord,
+    LogLossRecord,
+    MaskedModelRecord,
+    MaskedUpdateRecord,
+    RevocationRecord,
+    TimedCloseRecord,
+    UpdateRecord,
+)
 from fedvault.formats.v1 import GroupKeyRecord
 from fedvault.ledger.descriptions import describe_change, describe_edit
 from fedvault.runtime.dates import format_time
@@ -40,6 +49,18 @@ def describe_proposal(proposal: governance.Proposal) -> list[str]:
 def describe_record(record: Record) -> list[str]:
     """Return what the record says beyond its kind, round and member. The caller escapes it for display."""
     match record:
+        case MaskedUpdateRecord(signed=signed, approvals=approvals) if masking := signed.statement.masking:
+            return [
+                f"masked, with norm {masking.norm:.3g} and clip factor {masking.clip_factor:.3g}",
+                f"approved by {', '.join(item.member for item in approvals)}",
+                *describe_record(UpdateRecord(signed, ())),
+            ]
+        case MaskedModelRecord(seeds=seeds):
+            return [f"masked, with {len(seeds) // SEED_BYTES} released seeds"]
+        case FailureRecord(reason=reason):
+            return [f"the first committee ends the round without a model: {reason}"]
+        case LogLossRecord(is_recovery=is_recovery):
+            return ["started without its vote log" + ", in the operators' recovery" * is_recovery]
         case UpdateRecord() if reference := get_reference(record):
             return [f"reference {quote_text(reference)}"]
         case RevocationRecord(revocation):

@@ -36,7 +36,7 @@ class Sender:
 
 
 def _get_slot(record: Record) -> object:
-    return type(record), get_record_subject(record)
+    return get_record_kind(record), get_record_subject(record)
 
 
 def _is_limit_reached(record_count: int, byte_count: int) -> bool:

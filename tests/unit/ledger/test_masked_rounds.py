@@ -3,11 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from fedvault.audit.record_descriptions import describe_record
 from fedvault.errors import InvalidInputError
 from fedvault.formats.blocks import MAX_BLOCK_BYTES
 from fedvault.formats.encoding import encode
 from fedvault.formats.governance import RollBack, RotateGroupKey, SetState, SetTaskState
 from fedvault.formats.masking import RoundNorms
+from fedvault.formats.records import get_record_kind
 from fedvault.formats.round_records import MaskedModelRecord, MaskedUpdateRecord, ModelRecord, UpdateRecord
 from fedvault.formats.statements import Exclusion, MaskedMethod, MemberSignature
 from fedvault.ledger.masked_rows import find_masked_round
@@ -308,3 +310,19 @@ def test_records_of_100_trainers_fit_a_block_with_the_most_seeds():
     assert len(encode(replace(model, seeds=bytes(100 * 100 * 32)))) < MAX_BLOCK_BYTES / 2
     scenario.commit(model)
     assert scenario.state.round.parent.round_number == 1
+
+
+def test_log_describes_masked_records_under_the_kinds_that_they_extend(scenario):
+    update, consortium = scenario.create_update(MEMBER), scenario.consortium
+    scenario.commit(consortium.create_decision(scenario.close_round()))
+    records = (
+        update,
+        consortium.create_model(scenario.ledger.head),
+        consortium.create_failure(scenario.ledger.head),
+    )
+    assert list(map(get_record_kind, records)) == ["update", "model", "failure"]
+    assert list(map(describe_record, records)) == [
+        ["masked, with norm 0.0156 and clip factor 1", "approved by inspector-0, inspector-1"],
+        ["masked, with 7 released seeds"],
+        ["the first committee ends the round without a model: oversized_sum"],
+    ]
