@@ -34,8 +34,8 @@ class ModelCache:
     def __init__(self, home: Home, task: str, shape: PayloadShape, buffers: BufferPool) -> None:
         self._directory, self._member = home.directory / "cache" / "models", home.name
         self._task, self._shape, self._buffers = task, shape, buffers
-        self._write: asyncio.Future[None] | None = None
-        # The fingerprint and the payload of `_write`, until it has ended.
+        self._write: asyncio.Future[bool] | None = None
+        # The fingerprint and the payload of the latest model, until its file is written.
         self._unwritten: tuple[bytes, memoryview] | None = None
 
     def _get_path(self, fingerprint: bytes) -> Path:
@@ -81,8 +81,8 @@ class ModelCache:
                 return payload
         return None
 
-    def _write_model(self, fingerprint: bytes, payload: memoryview, other_tasks: Collection[str]) -> None:
-        """The old copy goes first, so that the disk needs room for one model of each task."""
+    def _write_model(self, fingerprint: bytes, payload: memoryview, other_tasks: Collection[str]) -> bool:
+        """Return whether the file is written. The old copy goes first, so that the disk needs room for one."""
         try:
             create_directory(self._directory, 0o700)
             for path in self._directory.glob("[!.]*"):
@@ -91,17 +91,19 @@ class ModelCache:
             write_cache_file(self._get_path(fingerprint), payload)
         except (OSError, FedvaultError) as error:
             logger.info("cannot keep the model in %s: %s", self._directory, error)
+            return False
+        return True
 
     def _start_write(self, other_tasks: Collection[str]) -> None:
         entry = self._unwritten
         assert entry is not None
 
-        def finish_write(_: object) -> None:
+        def finish_write(write: "asyncio.Future[bool]") -> None:
             self._write = None
-            if self._unwritten is entry:
-                self._unwritten = None
-            else:
+            if self._unwritten is not entry:
                 self._start_write(other_tasks)
+            elif write.result():
+                self._unwritten = None
 
         self._write = asyncio.get_running_loop().run_in_executor(None, self._write_model, *entry, other_tasks)
         self._write.add_done_callback(finish_write)

@@ -81,9 +81,15 @@ def test_model_from_which_the_home_does_not_train_replaces_nothing(tmp_path, opt
     assert load_model(tmp_path, fingerprint)
 
 
-def test_unusable_directory_is_a_miss(tmp_path):
+def test_only_the_writer_has_the_model_if_the_directory_is_unusable(tmp_path):
+    async def save():
+        return save_model(cache, 1)
+
     (tmp_path / "cache").touch()
-    assert load_model(tmp_path, write_model(tmp_path, 1)) is None
+    cache = create_cache(tmp_path)
+    fingerprint = asyncio.run(save())
+    assert load_model(tmp_path, fingerprint) is None
+    assert asyncio.run(cache.load_model(fingerprint)) == b"\1" * SHAPE.length
 
 
 def test_stalled_disk_delays_no_call_and_the_latest_model_is_written_last(tmp_path, monkeypatch):
