@@ -11,7 +11,13 @@ from fedvault.adapters.reader import prefix_errors
 from fedvault.errors import DurabilityError, InvalidInputError, UnavailableError
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.spec import AdapterSpec
-from fedvault.runtime.files import open_temporary_directory, stage_directory, sync_directory, write_file
+from fedvault.runtime.files import (
+    export_files,
+    open_temporary_directory,
+    stage_directory,
+    sync_directory,
+    write_file,
+)
 
 CARD_FILE = "README.md"
 CARD_MARKER = b"<!-- Written by fedvault, and replaced together with the model. -->"
@@ -83,7 +89,7 @@ def save_adapter(
     if card is not None:
         files[CARD_FILE] = b"%s\n%s\n" % (card.encode(), CARD_MARKER)
     try:
-        with prefix_errors(path):
+        with prefix_errors(path), export_files():
             if os.path.lexists(path) and not path.is_dir():
                 raise InvalidInputError("the path exists and is not a directory")
             if path.is_dir() or not _create_adapter(path, files):

@@ -17,7 +17,13 @@ from fedvault.formats.config import Config
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.state import State
-from fedvault.runtime.files import create_directory, populate_directory, sync_descriptor, write_file
+from fedvault.runtime.files import (
+    create_directory,
+    export_files,
+    populate_directory,
+    sync_descriptor,
+    write_file,
+)
 
 FILE_MODE = 0o600
 DIRECTORY_MODE = 0o700
@@ -44,7 +50,10 @@ release 0.1 certified it.
 @contextmanager
 def stage_bundle(output_directory: Path) -> Iterator[Path]:
     """Yield a private directory that becomes `output_directory`, which must be absent or empty."""
-    with populate_directory(output_directory.resolve(), bundle.PROOF_FILE_NAME, is_private=True) as directory:
+    with (
+        export_files(),
+        populate_directory(output_directory.resolve(), bundle.PROOF_FILE_NAME, is_private=True) as directory,
+    ):
         directory.chmod(DIRECTORY_MODE)
         yield directory
 
@@ -87,8 +96,10 @@ def write_proof(directory: Path, proof: bundle.BundleProof) -> None:
 
 def write_payload(directory: Path, fingerprint: bytes, payload: Buffer) -> None:
     path = directory / bundle.get_payload_name(fingerprint)
-    create_directory(path.parent, DIRECTORY_MODE)
-    write_file(path, payload, mode=FILE_MODE)
+    # The caller may be a worker process.
+    with export_files():
+        create_directory(path.parent, DIRECTORY_MODE)
+        write_file(path, payload, mode=FILE_MODE)
 
 
 def write_readme(
@@ -126,5 +137,6 @@ def write_record_file(
 def write_new_file(output_file: Path, data: bytes, mode: int = FILE_MODE) -> None:
     if output_file.exists():
         raise InvalidInputError(f"{output_file} exists")
-    create_directory(output_file.parent)
-    write_file(output_file, data, mode=mode, overwrite=False, is_private=True)
+    with export_files():
+        create_directory(output_file.parent)
+        write_file(output_file, data, mode=mode, overwrite=False, is_private=True)

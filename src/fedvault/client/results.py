@@ -18,7 +18,7 @@ from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.state import RoundState
 from fedvault.ledger.ancestry import Ancestry, RevokedInput
 from fedvault.runtime.arguments import check_arguments
-from fedvault.runtime.files import write_file
+from fedvault.runtime.files import export_files, write_file
 from fedvault.runtime.text import join_names
 from fedvault.shards.fingerprints import compute_fingerprint
 
@@ -50,7 +50,8 @@ def _check_unchanged(payload: memoryview, fingerprint: str, size: int | PayloadS
 
 def _save_private_file(path: str | os.PathLike[str], payload: memoryview) -> None:
     try:
-        write_file(Path(path), payload, mode=0o600, is_private=True)
+        with export_files():
+            write_file(Path(path), payload, mode=0o600, is_private=True)
     except OSError as error:
         raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
     except DurabilityError as error:

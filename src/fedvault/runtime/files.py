@@ -18,6 +18,7 @@ import shutil
 import stat
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from pathlib import Path
 from typing import BinaryIO
 
@@ -27,6 +28,8 @@ from fedvault.formats.encoding import Buffer
 # The root of an ext4 volume has this directory, which only root can read.
 RECOVERY_DIRECTORY_NAME = "lost+found"
 TEMPORARY_SUFFIX = ".fedvault.tmp"
+
+_is_exporting = ContextVar("is_exporting", default=False)
 
 
 def read_text_file(path: Path, max_bytes: int | None = None) -> str:
@@ -54,10 +57,26 @@ def sync_descriptor(descriptor: int, path: Path) -> None:
         raise DurabilityError(f"fsync of {path} failed: {error}") from error
 
 
+@contextmanager
+def export_files() -> Iterator[None]:
+    """Within the block, accept a filesystem that has no fsync for directories, such as some CIFS mounts.
+
+    Only for copies that the user can request again. A home and a server need durable directory entries.
+    """
+    token = _is_exporting.set(True)
+    try:
+        yield
+    finally:
+        _is_exporting.reset(token)
+
+
 def sync_directory(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
         sync_descriptor(descriptor, directory)
+    except DurabilityError as error:
+        if not (_is_exporting.get() and getattr(error.__cause__, "errno", None) == errno.EINVAL):
+            raise
     finally:
         os.close(descriptor)
 
