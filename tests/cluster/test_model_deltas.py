@@ -7,6 +7,7 @@ from dataclasses import replace
 import pytest
 
 from fedvault import Client
+from fedvault.client import outcomes
 from fedvault.coordination import jobs
 from fedvault.errors import RefusedError
 from fedvault.formats.model_requests import ReadModelDelta
@@ -97,6 +98,26 @@ def test_waiting_member_downloads_the_delta_before_the_certification(cluster, tm
             path.unlink()
         assert 0.5 < result.result()[1] < MAX_DELTA_FRACTION
     assert list_request_kinds(cluster, number) == {"read_model_delta"}
+
+
+def test_member_outside_the_input_set_needs_no_query_after_the_certification(cluster, tmp_path, monkeypatch):
+    (path := tmp_path / jobs.CertifyModel.__name__).touch()
+    client = cluster.get_client(READER)
+    with (
+        run_faulty(cluster, hold_jobs, cluster.list_names("aggregator"), tmp_path),
+        ThreadPoolExecutor(1) as executor,
+    ):
+        current = ControlledRound(cluster)
+        current.submit_updates([READER])
+        client.revoke_update(current.number, "test", timeout=TIMEOUT)
+        result = executor.submit(client.wait_for_model, current.number, TIMEOUT)
+        try:
+            current.submit_updates(cluster.members[:3])
+            wait_until(lambda: list_request_kinds(cluster, current.number))
+            monkeypatch.setattr(outcomes, "get_round_state", None)
+        finally:
+            path.unlink()
+        assert [item.state for item in result.result().outcomes] == ["revoked"]
 
 
 def test_member_that_arrives_after_the_certification_downloads_the_delta(cluster):

@@ -81,6 +81,7 @@ class EarlyDownload:
             head = await wait_with_progress(ledger, f"round {number} to end", wait)
             if head.state.round.number != number:
                 return None
+            session.outcomes.record_closed_round(head.state.round)
             # The first head may have been of an earlier round.
             parent = await parent_read or await self._load_parent(head)
         # The round's revocations would otherwise cost two round trips after the certificate.

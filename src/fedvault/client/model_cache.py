@@ -82,7 +82,7 @@ class ModelCache:
         return None
 
     def _write_model(self, fingerprint: bytes, payload: memoryview, other_tasks: Collection[str]) -> bool:
-        """Return whether the file is written. The old copy goes first, so that the disk needs room for one."""
+        """Return whether the file is written. The old copy is removed first, which bounds the disk use."""
         try:
             create_directory(self._directory, 0o700)
             for path in self._directory.glob("[!.]*"):

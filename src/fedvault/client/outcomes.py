@@ -8,6 +8,7 @@ from fedvault.client.results import UpdateOutcome
 from fedvault.client.stage_log import result_logger
 from fedvault.errors import RefusedError
 from fedvault.formats.round_records import ModelRecord
+from fedvault.formats.state import RoundState
 from fedvault.formats.statements import Manifest
 from fedvault.home.directory import Home
 from fedvault.home.signing_log import read_reserved_fingerprint
@@ -45,10 +46,19 @@ class OutcomeReader:
         # The key is the home's last round and the number of rollbacks, which determine the outcomes.
         self._recent: dict[tuple[int, int], list[UpdateOutcome | None]] = {}
         self._logged = deque[UpdateOutcome](maxlen=MAX_LOGGED_OUTCOMES)
+        self._missed_round: RoundState | None = None
+
+    def record_closed_round(self, state: RoundState) -> None:
+        """The close fixes the input set. So a member outside it needs no query after the certification."""
+        if state.close_index is not None and all(
+            item.member != self._home.name for item in state.get_input_set()
+        ):
+            self._missed_round = state
 
     async def _fetch_outcome(self, head: Head, round_number: int) -> UpdateOutcome | None:
         """Return None if the member has no update in that round."""
-        state = await get_round_state(self._ledger, head, round_number)
+        if (state := self._missed_round) is None or state.number != round_number:
+            state = await get_round_state(self._ledger, head, round_number)
         if (entry := state.find_update(self._home.name)) is None:
             return None
         if entry not in state.get_input_set():

@@ -2,18 +2,20 @@
 
 A few aggregators cannot send the model to every trainer in the time that one download takes. So each member
 with storage nodes reads a share of the slices once, and serves it to all. Its nodes, the relays, divide that
-share, so that each slice has its own connections and its own process.
+share, so that each slice has its own connections and its own process. If most members aggregate, there are no
+relays, and each trainer reads from all committees (journal/2111).
 """
 
 import math
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from itertools import accumulate
 
 from fedvault.aggregation.partitions import Partition, plan_partitions
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.masking import count_delta_bytes
 from fedvault.transfers.scheduler import Source
 
 # Below either of these thresholds, the aggregators send the model to every trainer in less time than the
@@ -28,14 +30,16 @@ MAX_RELAYS_PER_MEMBER = 8
 AGGREGATOR_MODEL_COUNT = 6
 # Each fallback uses a link that has a full share of its own.
 RELAY_COST, FALLBACK_COST, COMMITTEE_COST, STANDBY_COST = 1.0, 3.0, 8.0, 64.0
+# A reader's own aggregator needs no link, and a near one has a short slow start.
+NEAR_COST = COMMITTEE_COST / 4
 # If the trainers' links exceed the senders' by this ratio, the reads of all of them together are limited to
 # this much of the senders' time.
 MAX_RECEIVER_CAPACITY_RATIO, SENDER_QUEUE_SECONDS = 2.0, 1.2
 # A member has at most this much in transfer, apart from hedges. It fills 5 Gbit/s at a round trip of 0.1 s.
 MAX_CONCURRENT_BYTES = 64 * 10**6
-# Each hop starts on idle connections, and lasts as many round trips as their slow start. So it gets this many
-# times the connections that its size alone would need (journal/630).
-CONNECTION_FACTOR = 3
+# Each hop through a relay starts on idle connections, and lasts as many round trips as their slow start. So
+# it gets this many times the connections that its size alone would need (journal/630).
+RELAY_CONNECTION_FACTOR = 3
 # The fractional parts of consecutive multiples of the golden ratio are evenly spread.
 GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
@@ -49,6 +53,14 @@ def _list_committee_sources(config: Config, partition: Partition, rotation: int)
         Source(0, endpoints[(rotation + index) % threshold], COMMITTEE_COST) for index in range(threshold)
     ]
     return active + [Source(0, endpoint, STANDBY_COST) for endpoint in endpoints[threshold:]]
+
+
+def _prefer_source(sources: list[Source], get_distance: Callable[[Endpoint], float]) -> list[Source]:
+    """Return `sources` with the nearest active machine first, unless all distances are infinite."""
+    active = (item for item in sources if item.cost == COMMITTEE_COST and get_distance(item.peer) < math.inf)
+    if (nearest := min(active, key=lambda item: get_distance(item.peer), default=None)) is None:
+        return sources
+    return [nearest._replace(cost=NEAR_COST), *(item for item in sources if item != nearest)]
 
 
 def _list_relays(config: Config) -> dict[str, list[Endpoint]]:
@@ -112,7 +124,12 @@ class ModelRoutes:
     ) -> None:
         shape, relays = genesis.get_definition(config).model_shape, _list_relays(config)
         self._config, self._slice_count = config, shape.slice_count
-        self.slice_bytes = math.ceil(shape.length / shape.slice_count)
+        # The expected size of a reply to a trainer or a relay.
+        self.slice_bytes = (
+            count_delta_bytes(min(shape.slice_elements, shape.element_count))
+            if config.is_masked
+            else math.ceil(shape.length / shape.slice_count)
+        )
         partitions = plan_partitions(genesis, config, absent, overdue_count)
         self._partitions = [item for item in partitions for _ in item.slices]
         shares = _limit_shares(_weigh_members(genesis, config, relays), MAX_BYTES_PER_MEMBER / shape.length)
@@ -159,11 +176,23 @@ class ModelRoutes:
         rotation = self._member_indexes[relay] - slice_index
         return _list_committee_sources(self._config, self._partitions[slice_index], rotation)
 
-    def list_holder_sources(self, shard_index: int) -> dict[range, list[Source]]:
-        """Return the machines from which the shard's holder reads the slices of each partition."""
-        return {
+    def list_holder_sources(
+        self, shard_index: int, get_round_trip: Callable[[Endpoint], float] = lambda _: 0.0
+    ) -> dict[range, list[Source]]:
+        """Return the machines from which the shard's holder reads the slices of each partition.
+
+        If the aggregators send far more to the trainers, the holders need not spread their reads evenly, and
+        prefer the shortest round trip. That is 0 without a connection.
+        """
+        sources = {
             partition.slices: _list_committee_sources(self._config, partition, rotation)
             for rotation, partition in enumerate(dict.fromkeys(self._partitions), shard_index)
+        }
+        if self.relays or len(self._receiver_indexes) < self._config.storage.code.shard_count:
+            return sources
+        return {
+            slices: _prefer_source(items, lambda peer: get_round_trip(peer) or math.inf)
+            for slices, items in sources.items()
         }
 
     def list_sources(self, slice_index: int, receiver: str) -> list[Source]:
@@ -171,7 +200,8 @@ class ModelRoutes:
         receiver_index = self._receiver_indexes.get(receiver, 0)
         aggregators = _list_committee_sources(self._config, self._partitions[slice_index], receiver_index)
         if not self.relays:
-            return aggregators
+            own = self._config.active_aggregators.get(receiver)
+            return _prefer_source(aggregators, lambda peer: 0 if own and peer in own.endpoints else math.inf)
         first = bisect_right(self._bounds, slice_index + receiver_index / len(self._receiver_indexes)) - 1
         sources = [Source(0, self._get_relay(first, slice_index), RELAY_COST, first)]
         # Half of the receivers prefer each fallback. One with a slower link has less capacity to spare.
@@ -186,9 +216,9 @@ class ModelRoutes:
     ) -> dict[Endpoint, int]:
         machines = (item.get_endpoint(self._config) for value in self._partitions for item in value.committee)
         counts = dict.fromkeys(machines, 0) | Counter(peers)
+        factor = RELAY_CONNECTION_FACTOR if self.relays else 1
         return {
-            peer: max(min_bytes, round(CONNECTION_FACTOR * count * bytes_per_read))
-            for peer, count in counts.items()
+            peer: max(min_bytes, round(factor * count * bytes_per_read)) for peer, count in counts.items()
         }
 
     def plan_member_connections(self, receiver: str) -> dict[Endpoint, int]:

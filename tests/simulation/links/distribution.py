@@ -17,11 +17,12 @@ from msgspec.structs import replace
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Code
-from fedvault.formats.model_requests import ReadModelSlice
+from fedvault.formats.model_requests import ReadModelDelta, ReadModelSlice
 from fedvault.formats.spec import AdapterSpec, TensorSpec
-from fedvault.remote.new_models import download_model, read_early
+from fedvault.remote.new_models import SliceReads, download_model, fetch_slices, read_early
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import gather_all, start_tasks
+from fedvault.shards.cipher import count_encrypted_delta_bytes
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.link_limit import TrafficClass
 from fedvault.transfers.model_routes import ModelRoutes
@@ -52,6 +53,8 @@ class Case:
     dead_members: tuple = ()
     loss_probability: float = 0.0001
     seed: int = 0
+    # The trainers then download deltas, and the aggregators of `reply_delays` wait too.
+    is_masked: bool = False
 
 
 def create_consortium(case):
@@ -68,7 +71,8 @@ def create_consortium(case):
             link_mbit=case.link_mbit.get(index) if case.declares_links else None,
         )
 
-    genesis = create_genesis(SERVER_COUNT, aggregator_count=case.aggregator_count)
+    privacy = "masked" if case.is_masked else "plaintext"
+    genesis = create_genesis(SERVER_COUNT, aggregator_count=case.aggregator_count, privacy=privacy)
     spec = AdapterSpec("float32", (TensorSpec("layer.lora_A.weight", (4, MODEL_BYTES // 16)),), "{}")
     config = replace(genesis.config, members=tuple(map(create_host, range(case.trainer_count))))
     return replace(genesis, spec=spec, config=config)
@@ -120,6 +124,8 @@ class Distribution:
             if not (is_prompt and request.slice_index in self._routes.list_relayed_slices(endpoint)):
                 await asyncio.sleep(self._case.reply_delays.get(host, 0))
             await asyncio.shield(self._start_relay_read(endpoint, request.slice_index))
+        elif self._case.is_masked:
+            await asyncio.sleep(self._case.reply_delays.get(host, 0))
 
     async def _read_shard(self, node, shard_index):
         transfers, chunk_bytes = self._nodes[node], self._geometry.chunk_bytes
@@ -128,25 +134,30 @@ class Distribution:
             await read_early(transfers, Job(1, len(slices) * chunk_bytes, lambda _: sources), None)
 
         transfers.pool.connect_sources(self._routes.plan_holder_connections(shard_index, chunk_bytes))
-        await gather_all(
-            read_partition(*item) for item in self._routes.list_holder_sources(shard_index).items()
-        )
+        sources = self._routes.list_holder_sources(shard_index, transfers.pool.get_round_trip)
+        await gather_all(read_partition(*item) for item in sources.items())
         return read_loop_time()
 
     async def _read_model(self, index):
-        await asyncio.sleep(TABLE_SECONDS)
+        await asyncio.sleep(0 if self._case.is_masked else TABLE_SECONDS)
         cipher = SimpleNamespace(header=self._header, geometry=self._geometry, decrypt_stripe=lambda *_: None)
         buffers = SimpleNamespace(allocate=lambda size: self._memory[:size])
         name, table = self._config.members[index].name, SimpleNamespace(hashes=b"")
         self._members[index].pool.connect_sources(self._routes.plan_member_connections(name))
-        await download_model(self._members[index], self._routes, name, cipher, table, buffers)
+        if self._case.is_masked:
+            sizes = [count_encrypted_delta_bytes(self._header.size, item) for item in self._geometry.stripes]
+            reads = SliceReads(partial(ReadModelDelta, 1), sizes, lambda *_: None, asyncio.Event())
+            asyncio.get_running_loop().call_later(TABLE_SECONDS, reads.has_table.set)
+            await fetch_slices(self._members[index], self._routes, name, reads, buffers)
+        else:
+            await download_model(self._members[index], self._routes, name, cipher, table, buffers)
         return read_loop_time()
 
     async def _run_round(self):
         start_time, self._relayed, case = read_loop_time(), {}, self._case
         working = [
             index for index in range(SERVER_COUNT) if index not in (*case.dead_members, *case.link_mbit)
-        ]
+        ] or range(SERVER_COUNT)
         holders = [self._config.members[index].storage_nodes[-1].endpoint for index in working[::-2][:14]]
         async with start_tasks(self.links.run()) as self._tasks:
             for relay in self._routes.relays:
@@ -182,9 +193,13 @@ def draw_slow_links(seed):
 
 def list_cases(seed):
     case, faulty = partial(Case, seed=seed), draw_members(seed, 13)
+    masked = partial(case, aggregator_count=SERVER_COUNT, is_masked=True)
     return {
         "healthy": case(),
         "all aggregate": case(aggregator_count=SERVER_COUNT),
+        "masked": masked(),
+        "masked, 300 Mbit/s": masked(link_mbit=dict.fromkeys(range(SERVER_COUNT), 300)),
+        "masked, region paused": masked(reply_delays=dict.fromkeys(range(2, SERVER_COUNT, 6), 1000)),
         "0.1% loss": case(loss_probability=0.001),
         "13 dead": case(dead_members=faulty),
         "13 paused": case(reply_delays=dict.fromkeys(faulty, 1000)),

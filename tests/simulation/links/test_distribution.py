@@ -16,7 +16,7 @@ def measure_excess_seconds(name):
     return max(compute_excess_seconds(CASES[name], seconds) for seconds, _ in rounds)
 
 
-@pytest.mark.parametrize("name", ["healthy", "all aggregate", "0.1% loss", "declared links"])
+@pytest.mark.parametrize("name", ["healthy", "all aggregate", "masked", "0.1% loss", "declared links"])
 def test_download_takes_at_most_one_second_more_than_the_own_link_needs(name):
     assert measure_excess_seconds(name) <= 1.0
 
@@ -26,3 +26,7 @@ def test_download_takes_at_most_one_second_more_than_the_own_link_needs(name):
 )
 def test_faulty_or_slow_senders_cost_at_most_one_and_a_half_seconds(name):
     assert measure_excess_seconds(name) <= measure_excess_seconds("healthy") + 1.5
+
+
+def test_paused_region_delays_a_delta_by_at_most_one_and_a_half_seconds():
+    assert measure_excess_seconds("masked, region paused") <= measure_excess_seconds("masked") + 1.5

@@ -32,7 +32,7 @@ def test_holders_replace_an_early_download_only_if_it_stalls(monkeypatch, byte_r
     proof = SimpleNamespace(record=record, header=header, anchor=SimpleNamespace(commit=ledger.head_commit))
     session = mock.AsyncMock(genesis=consortium.genesis, model_layout=SimpleNamespace(matches=bool))
     session.ledger.head = session.ledger.wait_for_head.return_value = ledger.head
-    session.ledger.get_round_id, session.model_cache = int, mock.Mock()
+    session.ledger.get_round_id, session.model_cache, session.outcomes = int, mock.Mock(), mock.Mock()
     session.pool.count_received_bytes = lambda: byte_rate * read_loop_time()
     session.keyring.wait_for_model_cipher.return_value = mock.Mock()
 

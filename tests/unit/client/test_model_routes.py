@@ -192,3 +192,33 @@ def test_task_with_too_few_aggregators_has_routes():
     assert len(config.active_aggregators) == 1 < config.aggregator_threshold
     peers = ModelRoutes(genesis, config, ()).plan_member_connections(names[0])
     assert config.active_aggregators[names[0]].endpoint in peers
+
+
+def create_direct_routes(member_count=40, privacy="masked"):
+    genesis = create_genesis(member_count, aggregator_count=member_count, privacy=privacy)
+    genesis = replace(genesis, spec=create_routes(member_count)[0].spec)
+    return genesis, ModelRoutes(genesis, genesis.config, ())
+
+
+def test_member_reads_from_its_own_aggregator_the_slices_that_it_computes():
+    genesis, routes = create_direct_routes()
+    own = genesis.config.active_aggregators[RECEIVER].endpoint
+    sources = [routes.list_sources(index, RECEIVER) for index in routes.order_slices(RECEIVER)]
+    computed = [items for items in sources if own in [item.peer for item in items[:3]]]
+    assert len(computed) >= 5
+    assert all(items[0].peer == own and items[0].cost < items[1].cost for items in computed)
+
+
+@pytest.mark.parametrize(("privacy", "expected_bytes"), [("masked", 30.5e6), ("plaintext", 60e6)])
+def test_member_without_relays_connects_only_for_the_bytes_that_it_reads(privacy, expected_bytes):
+    routes = create_direct_routes(privacy=privacy)[1]
+    assert sum(routes.plan_member_connections(RECEIVER).values()) == pytest.approx(expected_bytes, rel=0.1)
+
+
+def test_holder_prefers_the_nearest_active_machine_that_is_connected():
+    routes = create_direct_routes()[1]
+    slices, sources = next(iter(routes.list_holder_sources(0).items()))
+    round_trips = dict(zip((item.peer for item in sources), (0.09, 0, 0.05, 0.002, 0.002), strict=True))
+    preferred = routes.list_holder_sources(0, lambda peer: round_trips.get(peer, 0))[slices]
+    assert min(preferred, key=lambda item: item.cost).peer == sources[2].peer
+    assert {item.peer for item in preferred} == set(round_trips)

@@ -100,7 +100,9 @@ class ModelPulls:
                 self._interrupted_headers.add(header)
                 raise
 
-        for slices, machines in routes.list_holder_sources(shard_index).items():
+        for slices, machines in routes.list_holder_sources(
+            shard_index, node.downloads.pool.get_round_trip
+        ).items():
             read = start_fetch(node.start_task, read_partition(slices, machines))
             self._early_reads[header, shard_index, slices] = read
 

@@ -1,0 +1,80 @@
+"""The download of a model delta beside its hash table, in virtual time."""
+
+import asyncio
+from collections import Counter
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedvault.adapters.payload import PayloadLayout
+from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Code
+from fedvault.formats.spec import AdapterSpec, TensorSpec
+from fedvault.remote.model_deltas import DeltaDownload
+from fedvault.remote.transfers import Transfers
+from fedvault.runtime.buffers import BufferPool
+from fedvault.shards.cipher import BlobCipher
+from fedvault.shards.errors import InvalidBlobError
+from fedvault.shards.hashes import verify_table
+from fedvault.transfers.model_routes import ModelRoutes
+from tests.support.consortium import create_genesis
+from tests.support.encoded_blobs import encode_blob
+from tests.support.pools import UnmeasuredPool
+from tests.support.virtual_time import read_loop_time, run_in_virtual_time
+
+# The last slice ends within a row.
+SLICE_ELEMENTS, SLICE_COUNT, ELEMENT_COUNT = 32768, 10, 10 * 32768 - 1000
+STEP, REPLY_SECONDS = 2.0**-10, 0.05
+
+
+def run_download(computed_seconds, table_seconds, liar_indexes=()):
+    """Return the seconds, and the number of requests that are no probes. Liars send another model's delta."""
+    spec = AdapterSpec("float32", (TensorSpec("layer.lora_A.weight", (4, ELEMENT_COUNT // 4)),), "{}")
+    genesis = replace(create_genesis(10, aggregator_count=10, privacy="masked"), spec=spec)
+    layout, generator, counts = PayloadLayout(spec), np.random.default_rng(0), Counter()
+    parent, expected = layout.create_buffer(), layout.create_buffer()
+    codes = generator.integers(-30000, 30000, ELEMENT_COUNT).astype("<i2")
+    layout.get_elements(parent)[:] = generator.uniform(-1, 1, ELEMENT_COUNT)
+    layout.get_elements(expected)[:] = layout.get_elements(parent) + codes * np.float32(STEP)
+    header, consortium_id = BlobHeader(1, MODEL_MEMBER, genesis.model_shape, Code(2, 1)), bytes(32)
+    cipher = BlobCipher(consortium_id, header, bytes(32))
+    table = verify_table(consortium_id, *encode_blob(consortium_id, header, expected)[:2])
+    liars = {genesis.config.members[index].aggregator.endpoint for index in liar_indexes}
+
+    class Pool(UnmeasuredPool):
+        async def call(self, endpoint, request, response_type, *, into=None, **options):
+            counts[request.is_probe] += 1
+            await asyncio.sleep(max(0, computed_seconds - read_loop_time()) + REPLY_SECONDS)
+            if not request.is_probe:
+                values = codes[request.slice_index * SLICE_ELEMENTS :][:SLICE_ELEMENTS]
+                steps = np.full(-(-len(values) // 256), STEP * (1 + (endpoint in liars)), "<f4")
+                into[:] = cipher.encrypt_delta(request.slice_index, steps.tobytes() + values.tobytes())
+
+    async def fetch_table():
+        await asyncio.sleep(table_seconds)
+        return cipher, table
+
+    download = DeltaDownload(genesis.get_definition(genesis.config), 1, parent, BufferPool(0))
+    transfers, routes = Transfers(Pool(), read_clock=read_loop_time), ModelRoutes(genesis, genesis.config, ())
+    payload, seconds = run_in_virtual_time(
+        download.run(transfers, routes, "member-00", fetch_table, is_computed=False)
+    )
+    assert payload == expected
+    return seconds, counts[False]
+
+
+@pytest.mark.parametrize("computed_seconds", [0, 10])
+def test_deltas_arrive_before_the_table_and_no_wait_causes_a_duplicate(computed_seconds):
+    table_seconds = computed_seconds + 5
+    assert run_download(computed_seconds, table_seconds) == (pytest.approx(table_seconds), SLICE_COUNT)
+
+
+@pytest.mark.parametrize("table_seconds", [0, 5])
+def test_wrong_deltas_are_replaced(table_seconds):
+    assert run_download(0, table_seconds, liar_indexes=(0, 1))[1] > SLICE_COUNT
+
+
+@pytest.mark.parametrize("table_seconds", [0, 5])
+def test_download_fails_if_every_delta_is_wrong(table_seconds):
+    with pytest.raises(InvalidBlobError):
+        run_download(0, table_seconds, liar_indexes=range(10))
