@@ -169,7 +169,7 @@ def test_member_without_the_parent_reads_the_whole_model(cluster, damage):
         item.unlink()
     if damage != "deleted":
         changed = data[:-1] + bytes([data[-1] ^ 1])
-        path.write_bytes({"truncated": data[:-4096], "changed": changed, "outdated": data}[damage])
+        path.write_bytes({"truncated": data[:4096], "changed": changed, "outdated": data}[damage])
     model, fraction = read_model(cluster)
     assert model.fingerprint == expected.fingerprint and fraction >= 1
     assert [path.read_bytes() for path in list_cached_paths(cluster)] == [model.payload]
