@@ -76,6 +76,7 @@ def _mask_update(
     from fedvault.adapters.payload import PayloadLayout
     from fedvault.masking.scales import SliceLayout
     from fedvault.masking.sender import mask_update
+    from fedvault.runtime.blas import limit_blas_threads
 
     definition, member = session.definition, session.home.name
     parameters, layout = pinned.get_mask_parameters(session), PayloadLayout(definition.spec)
@@ -83,7 +84,7 @@ def _mask_update(
         raise InvalidInputError("the update does not match the adapter spec, so it cannot be masked")
     secret = find_decryption_secret(session.home, parameters.public_keys[member], "that the round pins")
     output = session.buffers.allocate(definition.masked_shape.length)
-    with FallbackExecutor(min(count_usable_cores(), MAX_THREAD_COUNT)) as executor:
+    with limit_blas_threads(), FallbackExecutor(min(count_usable_cores(), MAX_THREAD_COUNT)) as executor:
         masked = mask_update(
             parameters,
             SliceLayout(definition.spec),
