@@ -227,3 +227,10 @@ def test_unknown_result_has_the_error_that_caused_it(cluster):
     path.mkdir()
     output = run_cli("doctor", "--home", path.parent, expected_status=4).stdout
     assert f"Is a directory: '{path}'" in output
+
+
+def test_doctor_warns_of_a_base_model_without_a_digest(create_cluster, tmp_path):
+    model = shutil.copytree(SMALL_MODEL, tmp_path / "adapter")
+    exit_status, problems = run_doctor(create_cluster(model=model), "member-00")
+    assert (exit_status, list(problems)) == (0, ["base model"])
+    assert "has no pinned digest" in problems["base model"]["message"]
