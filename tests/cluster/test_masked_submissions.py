@@ -14,7 +14,7 @@ from fedvault.masking.seeds import list_masks, negate_masks
 from fedvault.masking.streams import add_masks
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT, Cluster, copy_home, run_cli
+from tests.cluster.harness import TIMEOUT, Cluster, copy_home, run_cli, wait_until, write_sliced_layout
 from tests.cluster.task_support import create_task
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.faulty_aggregators import shorten_seed_timeout
@@ -237,3 +237,25 @@ def test_adapter_of_an_undecided_round_is_masked_again(cluster, factor):
     assert second.round_number == 2 and second.fingerprint != first.fingerprint
     client.revoke_update(1, "test", timeout=TIMEOUT)
     assert client.get_outcome(2).state == ("revoked" if factor == 1 else "pending")
+
+
+def test_pair_masks_are_prepared_during_training_and_only_used_in_their_round(create_cluster, tmp_path):
+    cluster = create_cluster(aggregation={"privacy": "masked"}, layout=write_sliced_layout(tmp_path, 3))
+    client = cluster.get_client(MEMBER)
+    parent, session = client.wait_for_parent(timeout=TIMEOUT), client.session
+
+    def submit_with_prepared_masks(*proposal):
+        client.wait_for_parent(timeout=TIMEOUT)
+        count = parent.spec.element_count
+        wait_until(lambda: session.pair_masks and len(session.pair_masks.get_ready_words()) == count)
+        if proposal:
+            execute_proposal(cluster, *proposal)
+        model = cluster.get_client().get_model()
+        update = cluster.create_update(MEMBER, model.next_round)
+        with mock.patch("fedvault.masking.sender.add_masks", wraps=add_masks) as add:
+            client.submit_update(update, parent=model, timeout=TIMEOUT)
+        assert len(cluster.run_round(cluster.members[1:]).manifest.inputs) == len(cluster.members)
+        return {len(call.args[2]) for call in add.call_args_list}
+
+    assert submit_with_prepared_masks() == {1}
+    assert submit_with_prepared_masks("--rollback", 0) == {len(cluster.members)}

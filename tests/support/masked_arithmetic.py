@@ -75,11 +75,11 @@ class MaskedArithmetic:
             "f4"
         )
 
-    def mask_update(self, name, update, map_function=map):
+    def mask_update(self, name, update, map_function=map, pair_words=None):
         count = self.layout.element_count
         output = memoryview(bytearray(len(build_masked_header(count)) + 4 * count))
         arguments = name, get_secret(name), update, self.parent, bytes(32), output, map_function
-        masked = mask_update(self.parameters, self.layout, *arguments)
+        masked = mask_update(self.parameters, self.layout, *arguments, pair_words)
         return Submission(masked.fingerprint, masked.masking, masked.seeds, get_words(output, count))
 
     def add_masks(self, words, masks):

@@ -20,6 +20,7 @@ from fedvault.runtime.loop import FallbackExecutor
 from fedvault.runtime.tasks import set_stage
 
 if TYPE_CHECKING:
+    from fedvault.client.pair_masks import PairMasks
     from fedvault.masking.rounds import MaskParameters
 
 # With more threads, the kernels mostly wait for the interpreter lock.
@@ -71,7 +72,11 @@ async def fetch_pinned_round(session: Session, head: Head, state: RoundState) ->
 
 
 def _mask_update(
-    session: Session, pinned: PinnedRound, update: NewUpdate, parent: memoryview
+    session: Session,
+    pinned: PinnedRound,
+    update: NewUpdate,
+    parent: memoryview,
+    pair_masks: "PairMasks | None",
 ) -> RoundPayload:
     from fedvault.adapters.payload import PayloadLayout
     from fedvault.masking.scales import SliceLayout
@@ -95,6 +100,7 @@ def _mask_update(
             update.fingerprint,
             output,
             executor.map,
+            pair_masks.get_ready_words() if pair_masks else None,
         )
     shape = definition.masked_shape
     return RoundPayload(output, shape, masked.slice_hashes, masked.fingerprint, masked.masking, masked.seeds)
@@ -106,4 +112,28 @@ async def build_round_payload(session: Session, pinned: PinnedRound, update: New
         return RoundPayload.from_update(update)
     parent = await read_parent_payload(session, pinned.state, update)
     set_stage("masking the update")
-    return await asyncio.to_thread(_mask_update, session, pinned, update, parent)
+    pair_masks = session.take_pair_masks()
+    if pair_masks and pair_masks.context != pinned.masked_round.context:
+        pair_masks = None
+    return await asyncio.to_thread(_mask_update, session, pinned, update, parent, pair_masks)
+
+
+async def prepare_pair_masks(session: Session, head: Head) -> None:
+    """Compute the member's pair masks for the round of `head`, if that expects its masked update."""
+    member, pinned = session.home.name, PinnedRound.from_head(head)
+    if (
+        pinned.masked_round is None
+        or pinned.state.phase != "open"
+        or member not in pinned.config.trainers
+        or pinned.state.find_update(member)
+        or (session.pair_masks and session.pair_masks.context == pinned.masked_round.context)
+    ):
+        return
+    from fedvault.client.pair_masks import PairMasks
+    from fedvault.masking.scales import SliceLayout
+
+    parameters = pinned.get_mask_parameters(session)
+    secret = find_decryption_secret(session.home, parameters.public_keys[member], "that the round pins")
+    session.take_pair_masks()
+    session.pair_masks = PairMasks(parameters, member, secret)
+    await asyncio.to_thread(session.pair_masks.compute_sum, SliceLayout(session.definition.spec))

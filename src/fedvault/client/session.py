@@ -36,6 +36,7 @@ from fedvault.transfers.scheduler import UPLOAD
 
 if TYPE_CHECKING:
     from fedvault.adapters.payload import PayloadLayout
+    from fedvault.client.pair_masks import PairMasks
 
 # The idle buffers suffice for a payload, its shards, a model and its ciphertext, so that a round allocates no
 # new memory. The unit is the longer of an update and a model.
@@ -108,6 +109,8 @@ class Session:
         # A command's session ends with its one operation, and so prepares no later one.
         self.is_long_lived = True
         self._connector: asyncio.Task[None] | None = None
+        self._mask_preparation: asyncio.Task[None] | None = None
+        self.pair_masks: PairMasks | None = None
 
     async def open_task(self) -> None:
         await self.ledger.open_task()
@@ -147,17 +150,22 @@ class Session:
         raise RefusedError(f"{self.home.key_directory} has neither the client nor the admin key in force")
 
     def _get_update_geometry(self) -> Geometry:
-        code = self.ledger.head.round_config.storage.code
-        return Geometry(BlobHeader(0, self.home.name, self.definition.update_shape, code))
+        config = self.ledger.head.round_config
+        shape = self.definition.masked_shape if config.is_masked else self.definition.update_shape
+        return Geometry(BlobHeader(0, self.home.name, shape, config.storage.code))
 
     def prefault_buffers(self) -> None:
         """Map the pages of a submission's payload and shards. Call it on a thread, after `open_task`."""
         geometry = self._get_update_geometry()
-        for size in (self.definition.update_length, geometry.shard_count * geometry.shard_bytes):
-            # memset releases the GIL. The buffer returns to the pool when the call ends.
+        sizes, buffers = [self.definition.update_length, geometry.shard_count * geometry.shard_bytes], []
+        if self.ledger.head.round_config.is_masked:
+            sizes.append(self.definition.masked_shape.length)
+        for size in sizes:
+            # memset releases the GIL. The buffers return to the pool when the call ends.
             # If memory is short, the submission's own allocation reports it.
             with suppress(OSError, MemoryError):
-                ctypes.memset((ctypes.c_ubyte * size).from_buffer(self.buffers.allocate(size)), 0, size)
+                buffers.append(self.buffers.allocate(size))
+                ctypes.memset((ctypes.c_ubyte * size).from_buffer(buffers[-1]), 0, size)
 
     async def connect_holders(self, round_number: int | None) -> None:
         """Start to open the data connections to an update's likely holders, without waiting for them."""
@@ -194,9 +202,33 @@ class Session:
             await KeySharer(self.ledger, self.keyring, load_signing_keys).share_restored_key(head)
 
     def prepare_next_submission(self) -> None:
-        """While the caller trains, connect to the storage nodes and map the first submission's buffers."""
+        """While the caller trains, open connections, map the first buffers and compute the pair masks."""
         if self.is_long_lived and (self._connector is None or self._connector.done()):
             self._connector = start_background_task(self._connect_nodes())
+        head = self.ledger.head
+        if self.is_long_lived and head.config.is_masked and self.home.name in head.config.trainers:
+            self._cancel_mask_preparation()
+            self._mask_preparation = start_background_task(self._prepare_pair_masks())
+
+    def _cancel_mask_preparation(self) -> None:
+        if self._mask_preparation and self._mask_preparation is not asyncio.current_task():
+            self._mask_preparation.cancel()
+
+    async def _prepare_pair_masks(self) -> None:
+        from fedvault.client.masked_updates import prepare_pair_masks
+
+        await asyncio.sleep(CONNECT_DELAY_SECONDS)
+        # The submission reports a missing key or a lack of memory.
+        with suppress(FedvaultError, OSError, MemoryError):
+            await prepare_pair_masks(self, await self.ledger.wait_for_head(self.ledger.head.header.height))
+
+    def take_pair_masks(self) -> "PairMasks | None":
+        """End their computation, and return them. The session releases its reference to their buffer."""
+        self._cancel_mask_preparation()
+        masks, self.pair_masks = self.pair_masks, None
+        if masks:
+            masks.stop()
+        return masks
 
     async def _connect_nodes(self) -> None:
         await asyncio.sleep(CONNECT_DELAY_SECONDS)
@@ -205,13 +237,20 @@ class Session:
             await asyncio.to_thread(self.prefault_buffers)
         config = self.ledger.head.config
         nodes = [node.endpoint for node in config.nodes.values() if node.state == "active"]
-        await gather_all([self.connect_model_sources(), self.pool.connect_all(nodes[:MAX_IDLE_CONNECTIONS])])
+        # A submission asks each of these for a later epoch, and would otherwise need a handshake for that.
+        servers = nodes + [
+            endpoint for item in config.all_aggregators.values() for endpoint in item.endpoints
+        ]
+        await gather_all(
+            [self.connect_model_sources(), self.pool.connect_all(servers[:MAX_IDLE_CONNECTIONS])]
+        )
         with suppress(FedvaultError):
             # Each round has other holders, and the read of a model does not advance the head.
             await self.ledger.wait_for_head(self.ledger.head.header.height)
             await self.connect_holders(None)
 
     async def close(self) -> None:
+        self.take_pair_masks()
         await asyncio.gather(self.pool.close(), self.query_pool.close())
         self.buffers.max_idle_bytes = 0
         self.buffers.trim_idle_buffers(0)

@@ -6,7 +6,7 @@ durable: the outbox file, the update's sketch, the home's reservation, and that 
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -311,10 +311,14 @@ class Submission:
 
     async def _store_update(self, signed: SignedUpdate) -> None:
         """Reserve the round only after the upload, so that a home that is lost before binds no other."""
+
+        async def run_in_background(step: Callable[[], Awaitable[None]]) -> None:
+            await run_without_stage(step())
+
         async with start_tasks(
             self.reserve_round(signed, is_dry_run=True),
-            run_without_stage(signed.collect_approvals()),
-            run_without_stage(self.sync_home()),
+            run_in_background(signed.collect_approvals),
+            run_in_background(self.sync_home),
         ) as (dry_run, inspection, home_sync):
             if self._is_repeated_upload:
                 # Uploads that cannot be certified would use up the member's quota on the nodes.

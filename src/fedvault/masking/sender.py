@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from fedvault.aggregation.kernels import Elements
 from fedvault.formats.blobs import PayloadShape, get_parts
 from fedvault.formats.encoding import Buffer
-from fedvault.formats.masking import MAX_ATTEMPT, PROJECTION_BYTES, Masking
+from fedvault.formats.masking import MAX_ATTEMPT, PROJECTION_BYTES, SEED_BYTES, Masking
 from fedvault.formats.spec import build_masked_header
 from fedvault.masking.bounds import round_norm
 from fedvault.masking.inspection import MapFunction
@@ -21,6 +21,7 @@ from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.scales import Piece, SliceLayout
 from fedvault.masking.scratch import get_scratch
 from fedvault.masking.seeds import (
+    Mask,
     compute_challenge,
     derive_salt,
     derive_seeds,
@@ -85,6 +86,13 @@ class _Delta:
         return words.view(np.uint32)
 
 
+def list_pair_masks(parameters: MaskParameters, member: str, secret: bytes) -> list[Mask]:
+    """Return the masks of `member` without its self mask, the only one that depends on the update."""
+    masks = list_masks(parameters, member, derive_seeds(parameters, member, secret, bytes(SEED_BYTES)))
+    del masks[parameters.indexes[member]]
+    return masks
+
+
 def mask_update(
     parameters: MaskParameters,
     layout: SliceLayout,
@@ -95,11 +103,13 @@ def mask_update(
     adapter_fingerprint: bytes,
     output: memoryview,
     map_function: MapFunction = map,
+    pair_words: Words | None = None,
 ) -> MaskedUpdate:
     """Write the masked payload to `output`, which has `Definition.masked_shape.length` bytes.
 
     `update` and `parent` are the flat elements, and `secret` is that of the member's pinned decryption key.
     Equal arguments give equal results. Raise InvalidInputError for a non-finite update or another secret.
+    `pair_words` is the sum of `list_pair_masks` for any number of the first slices. It only saves time.
     """
     header, indexes = build_masked_header(layout.element_count), range(layout.slice_count)
     shape, delta = PayloadShape(len(header), layout.element_count, 4), _Delta(layout, update, parent)
@@ -116,7 +126,12 @@ def mask_update(
         return hash_slice([get_slice(index).view(np.uint8).data])
 
     def mask_slice(index: int) -> bytes:
-        add_masks(get_slice(index), index, masks)
+        elements, block = layout.locate_elements(index), get_slice(index)
+        if pair_words is not None and elements.stop <= len(pair_words):
+            block += pair_words[elements]
+            add_masks(block, index, [masks[parameters.indexes[member]]])
+        else:
+            add_masks(block, index, masks)
         return hash_slice(get_parts(output, shape.locate_slice(index)))
 
     def project_words(read_slice: Callable[[int], Words]) -> bytes:

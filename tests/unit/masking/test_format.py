@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from msgspec.msgpack import encode
 
 from fedvault.masking.projection import add_projections, project_each_slice, project_slices
+from fedvault.masking.sender import list_pair_masks
 from fedvault.masking.sums import sum_squares
 from tests.support.masked_arithmetic import MaskedArithmetic, create_config, get_secret
 
@@ -135,3 +136,13 @@ def test_threads_change_no_bit():
     name, update = round_.names[0], round_.create_update(0)
     with ThreadPoolExecutor(4) as pool:
         assert round_.mask_update(name, update, pool.map)[:3] == round_.mask_update(name, update)[:3]
+
+
+def test_prepared_pair_masks_change_no_bit():
+    round_ = MaskedArithmetic(*create_config([1, 1, 1, 1], (2**20 + 5,)))
+    name, update, layout = round_.names[2], round_.create_update(0), round_.layout
+    masks = list_pair_masks(round_.parameters, name, get_secret(name))
+    words, expected = round_.add_masks(np.zeros(len(update), "<u4"), masks), round_.mask_update(name, update)
+    for count in (0, layout.locate_elements(0).stop, len(words)):
+        assert round_.mask_update(name, update, pair_words=words[:count])[:3] == expected[:3]
+    assert round_.mask_update(name, update, pair_words=words + 1).fingerprint != expected.fingerprint
