@@ -113,11 +113,12 @@ def create_newcomer(cluster, name, region=None):
     return home / "public.json"
 
 
-def create_inspector(cluster, name, port_index=0):
+def create_inspector(cluster, name):
     """Create an inspector with `found inspector`, and return the path of its public file."""
     is_hosted = cluster.get_home(name).exists()
     home = cluster.get_home(name) if is_hosted else cluster.get_inspector_home(name)
-    options = ("--home", home, "--host", "127.0.0.1", "--port", cluster.spare_ports[port_index], "--json")
+    host = cluster.read_processes()[0].address.rpartition(":")[0]
+    options = ("--home", home, "--host", host, "--port", cluster.spare_ports[0], "--json")
     path = run_cli("found", "inspector", *options, *(() if is_hosted else ("--name", name))).json[
         "public_file"
     ]

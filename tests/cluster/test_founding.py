@@ -174,7 +174,7 @@ def test_member_approves_only_its_own_inspector(tmp_path):
         draft = ("draft", *files, "--config", "consortium.toml", *model, "--output", "draft")
         result = run_cli("found", *draft, cwd=tmp_path)
         assert "RISK: north can read every masked update" in result.stderr
-        assert "Update readers: north alone" in result.stdout
+        assert "Update readers: north;" in result.stdout
         run_cli("found", "keys", "draft", "--home", "audit", "--output", "proposal", cwd=tmp_path)
         approval = ("approve", "proposal", "--home", "north", *model, "--output", "approval")
         result = run_cli("found", *approval, cwd=tmp_path, expected_status=expected_status)

@@ -31,18 +31,23 @@ def propose_changes(cluster, *options, expected_status=0):
     return run_cli(*arguments, "--home", cluster.get_home(PROPOSER), expected_status=expected_status)
 
 
-def test_proposal_admits_an_inspector_and_masks_the_task_from_its_next_round(cluster):
+def test_proposal_admits_an_inspector_and_masks_the_task_from_its_next_round(cluster, tmp_path):
     assert (
         'privacy = "plaintext"' in propose_changes(cluster, "--privacy", "masked", expected_status=2).stderr
     )
     options = ("--add", create_inspector(cluster, "notary"), "--privacy", "masked")
     result = propose_changes(cluster, *options, "--set", "initial_bound", "0.75")
-    assert "Who can then read new updates alone: nobody." in result.stdout
+    assert "Readers of later updates: no single organization." in result.stdout
     approve_proposal(cluster, cluster.run_cli("governance", "list")[0])
     assert start_new_processes(cluster) == ["notary"]
     status = cluster.run_cli("governance", "status", home="notary")
     values = [status["parameters"][name] for name in ("privacy", "initial_bound", "replayer")]
     assert values == ["masked", 0.75, "auditor-0"] and status["update_readers"] == []
+    result = run_cli(
+        "model", "get", "--home", cluster.get_home("notary"), "--output", tmp_path, expected_status=2
+    )
+    assert "is an inspector, which has no decryption key" in result.stderr
+    assert "already masked" in propose_changes(cluster, "--privacy", "masked", expected_status=2).stderr
     assert cluster.run_round().manifest.privacy == "plaintext"
     check_masked_round(cluster)
 

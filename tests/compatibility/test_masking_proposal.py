@@ -16,7 +16,7 @@ def test_task_of_an_earlier_release_becomes_masked(tmp_path, release):
         cluster.spare_ports = [port]
         cluster.start()
         execute_proposal(cluster, "--add", create_inspector(cluster, "notary"), "--privacy", "masked")
-        run_cli("cluster", "start", cluster.directory)
+        assert run_cli("cluster", "start", cluster.directory, "--json").json["started"] == ["notary"]
         models = [cluster.run_round() for _ in range(3)]
         assert [model.manifest.privacy for model in models] == ["plaintext", "masked", "masked"]
         assert all(len(model.manifest.inputs) == 4 for model in models)

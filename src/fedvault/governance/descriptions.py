@@ -44,8 +44,8 @@ def map_changed_readers(config: Config, changes: Sequence[Change]) -> dict[str, 
 
 def describe_update_readers(config: Config) -> str:
     if config.is_masked:
-        names = ", ".join(list_update_readers(config)) or "nobody"
-        return f"{names} alone; any inspector together with any trainer, aggregator or auditor"
+        names = ", ".join(list_update_readers(config)) or "no single organization"
+        return f"{names}; an inspector could also collude with a trainer, aggregator or auditor"
     if config.update_readers == "members":
         return "the aggregators and auditors, and every trainer"
     if config.members_aggregate:

@@ -25,7 +25,7 @@ from fedvault.governance.incident_drafts import (
 )
 from fedvault.governance.key_history import draft_auditor_approvals
 from fedvault.governance.own_keys import NewKey
-from fedvault.governance.plan_drafts import take_privacy_change, take_task_changes
+from fedvault.governance.plan_drafts import PRIVACY_NAMES, take_privacy_change, take_task_changes
 from fedvault.governance.task_drafts import NewTask, draft_task, list_participants, select_default_replayer
 from fedvault.home.identity import read_public_file
 from fedvault.ledger.config_rules import check_name, check_unique
@@ -85,7 +85,7 @@ def _resolve_parameter_name(spelling: str, names: Collection[str]) -> str:
     if name not in names and table in ConsortiumSettings.__struct_fields__ and key:
         name = _PARAMETERS_BY_SETTING.get(name, key)
     plan_keys = (f"plan.{field}" for field in Plan.__struct_fields__ if field != "hyperparameters")
-    return match_key(name, dict.fromkeys([*names, *plan_keys, "plan.hyperparameters.NAME"]))
+    return match_key(name, dict.fromkeys([*names, *PRIVACY_NAMES, *plan_keys, "plan.hyperparameters.NAME"]))
 
 
 def parse_parameters(config: Config, assignments: Sequence[tuple[str, str]]) -> formats.SetParameters:
@@ -162,7 +162,10 @@ def _list_participant_changes(
 
 def _list_privacy_changes(config: Config, change: formats.SetPrivacy) -> Iterator[formats.SetPrivacy]:
     """A task that becomes masked gets the default replayer."""
-    if change.privacy == "masked" and not (selected := config.for_task(change.task)).is_masked:
+    if change.privacy and change.privacy == config.for_task(change.task).rounds.privacy:
+        raise InvalidInputError(f"the task {change.task!r} is already {change.privacy}")
+    if change.privacy == "masked":
+        selected = config.for_task(change.task)
         yield replace(change, replayer=change.replayer or select_default_replayer(selected))
     elif change != formats.SetPrivacy(change.task):
         yield change

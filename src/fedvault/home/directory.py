@@ -86,6 +86,10 @@ class Home:
 
     def load_secrets(self, key_name: str) -> list[bytes]:
         """Return every secret of the key, oldest first."""
+        if self.identity.kind == "inspector" and key_name == "decryption":
+            raise InvalidInputError(
+                f"{self.name!r} is an inspector, which has no decryption key, and reads no update or model"
+            )
         return KeyFile(self.get_key_path(key_name)).load_secrets()
 
     def list_public_keys(self, key_name: str) -> list[bytes]:

@@ -66,7 +66,8 @@ def _format_status(status: "ProposalStatus") -> Iterator[str]:
         yield f"  - {first}"
         yield from (f"      {line}" for line in details)
     for task, names in status.update_readers.items():
-        yield f"Who can then read new updates{describe_task(task)} alone: {', '.join(names) or 'nobody'}."
+        readers = ", ".join(names) or "no single organization"
+        yield f"Readers of later updates{describe_task(task)}: {readers}."
     if status.withheld_tasks:
         yield f"Finished tasks withheld from the auditors that it admits: {', '.join(status.withheld_tasks)}."
     if status.state == "open":
