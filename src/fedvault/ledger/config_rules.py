@@ -195,9 +195,9 @@ def _check_names(config: Config) -> None:
 
 def _check_organizations(config: Config, previous: Config | None) -> None:
     owners = config.key_owners
-    checked_ids = set(map(id, previous.key_owners)) if previous else set()
+    checked_owners = {(type(item), item.name): item for item in previous.key_owners} if previous else {}
     for owner in owners:
-        if id(owner) not in checked_ids:
+        if owner is not checked_owners.get((type(owner), owner.name)):
             _check_organization(owner)
     _check_names(config)
     distinct_keys = [entry for owner in owners for entry in _list_signing_keys(owner)]
