@@ -7,6 +7,10 @@ import tarfile
 from tests.compatibility.write_fixture import FIXTURE_DIRECTORY, describe_history
 
 REJECTED_FILE_PATTERN = "discarding|is damaged"
+MASKING_KEY_PATTERNS = (
+    r"(/tasks/\w+)?/(models|rounds/model)/(norms|privacy)",
+    "/(rollback|rounds|task)/(is_proof_only|rounds/(audits|failure|privacy))",
+)
 # For each release, the paths of the keys that its history and reports have gained. A list adds no component.
 ADDED_KEY_PATTERNS = {
     "0.1.0": (
@@ -14,6 +18,7 @@ ADDED_KEY_PATTERNS = {
         "/rounds/(audits|closed_at|parent_round|rolled_back_index|updates/erased_index)",
         "/tasks",
         "/updates/task",
+        *MASKING_KEY_PATTERNS,
     ),
     "0.2.0": (
         "/(certificate|evidence|record)/(ancestry|warnings)",
@@ -24,8 +29,9 @@ ADDED_KEY_PATTERNS = {
         r"/tasks/\w+/metrics/(is_disputed|rolled_back_index)",
         r"/tasks/\w+/models/(has_quorum|outcomes|revoked_inputs|rollbacks|warnings)",
         "/updates/task",
+        *MASKING_KEY_PATTERNS,
     ),
-    "0.3.0": (),
+    "0.3.0": MASKING_KEY_PATTERNS,
 }
 # Each description that a release recorded, and today's JSON text for it.
 CHANGED_TEXTS = {
