@@ -23,6 +23,7 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import get_record_kind
 from fedvault.formats.state import RevocationEntry
 from fedvault.ledger.retractions import find_erasures
+from fedvault.runtime.blas import limit_blas_threads
 
 
 def verify_parents(rounds: Sequence[EndedRound]) -> None:
@@ -90,7 +91,8 @@ def _verify_rounds(
         rounds = [_include_exported_updates(directory, ended) for ended in rounds]
     fingerprints = {fingerprint for ended in rounds for fingerprint in list_payloads(ended).values()}
     bundle.verify_file_list(directory, fingerprints)
-    with Workers(compute_round_bytes(genesis, rounds[-1].config), worker_count) as workers:
+    round_bytes = compute_round_bytes(genesis, rounds[-1].config)
+    with limit_blas_threads(), Workers(round_bytes, worker_count) as workers:
         measurer = BundleMeasurer(genesis.get_definition(rounds[0].config), directory, workers)
         reports = [verify_round(genesis, ended, measurer.measure_updates) for ended in rounds]
     return create_rounds_report(genesis, proof, rounds, reports)

@@ -27,9 +27,12 @@ def _exchange_keys(private_key: X25519PrivateKey, public_key: bytes) -> bytes:
         return bytes(SEED_BYTES)
 
 
-def derive_salt(secret: bytes, context: bytes, words_hash: bytes) -> bytes:
-    """Two different updates of one round must not share a self seed, or their difference is readable."""
-    return _derive_secret(Tag.SEED_SALT, secret, (context, words_hash))
+def derive_salt(secret: bytes, context: bytes, words_hash: bytes, adapter_fingerprint: bytes) -> bytes:
+    """Two different updates of one round must not share a self seed, or their difference is readable.
+
+    Two adapters can round to the same words. Their masked fingerprints must still differ, to be a conflict.
+    """
+    return _derive_secret(Tag.SEED_SALT, secret, (context, words_hash, adapter_fingerprint))
 
 
 def derive_seeds(parameters: MaskParameters, member: str, secret: bytes, salt: bytes) -> bytes:

@@ -142,7 +142,8 @@ def mask_update(
 
         return add_projections(map_function(project_group, layout.group_indexes()))
 
-    salt = derive_salt(secret, parameters.context, hash_slice(map_function(write_slice, indexes)))
+    words_hash = hash_slice(map_function(write_slice, indexes))
+    salt = derive_salt(secret, parameters.context, words_hash, adapter_fingerprint)
     seeds = derive_seeds(parameters, member, secret, salt)
     masks, limit = list_masks(parameters, member, seeds), parameters.compute_limit(member, norm, clip_factor)
     slice_hashes = list(map_function(mask_slice, indexes))

@@ -268,3 +268,19 @@ def test_bundle_does_not_pass_as_a_proof_or_the_reverse(audited, tmp_path):
     ):
         write_ledger_files(path, changed, blocks)
         assert get_failed_check(path, consortium) == expected
+
+
+def test_two_adapters_with_equal_words_have_different_masked_fingerprints():
+    """Otherwise the certificate of one would answer the submission of the other, which is a conflict."""
+    fingerprints = set()
+    for scale in (1e-3, 2e-3):
+        consortium = MaskedConsortium()
+        for index in range(4):
+            consortium.submit(index, consortium.create_payload(scale=1e10))
+        consortium.close()
+        consortium.certify(consortium.aggregate())
+        statement = consortium.submit(0, consortium.create_payload(scale)).signed.statement
+        masking, parameters = statement.masking, consortium.get_mask_parameters(consortium.head)
+        assert 0 < masking.norm * parameters.compute_multiplier("member-00", masking.clip_factor) < 0.5
+        fingerprints.add(statement.fingerprint)
+    assert len(fingerprints) == 2
