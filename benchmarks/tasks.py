@@ -19,7 +19,7 @@ from statistics import median
 
 from fedvault import Client
 from fedvault.formats.encoding import encode
-from fedvault.formats.governance import SetTaskState
+from fedvault.formats.governance import SetPrivacy, SetTaskState
 from fedvault.governance.proposals import approve_proposal, submit_proposal
 from fedvault.governance.task_drafts import NewTask, draft_task, list_participants
 from fedvault.local_cluster.bench.member import MemberGroup, MemberLocation
@@ -52,7 +52,10 @@ class TaskBenchmark:
     def create_tasks(self, names, *later_changes):
         participants = list_participants(self._config, self._members, {})
         tasks = [NewTask(name, self._spec, self._payload) for name in names]
-        changes = [*(draft_task(self._config, task, participants) for task in tasks), *later_changes]
+        changes = [
+            *(draft_task(self._config, task, participants, SetPrivacy(task.name)) for task in tasks),
+            *later_changes,
+        ]
         proposer = self._proposer
         status = proposer.run(
             submit_proposal(proposer.session, changes, "benchmark", new_task=tasks[0]), TIMEOUT
