@@ -67,6 +67,11 @@ def test_others_read_masked_words_and_the_sender_opens_them(cluster, tmp_path):
         other.open_update(1, MEMBER, timeout=TIMEOUT)
     with pytest.raises(RefusedError, match="inspectors refuse"):
         cluster.get_client().open_update(1, MEMBER, timeout=TIMEOUT)
+    cluster.run_round(cluster.members[1:])
+    execute_proposal(cluster, "--investigate", 1, MEMBER, "auditor-0")
+    options = "--round", 1, "--member", MEMBER, "--output", tmp_path / "investigated.safetensors"
+    assert cluster.run_cli("update", "open", *options) == result
+    assert options[-1].read_bytes() == path.read_bytes()
 
 
 def test_model_is_the_mean_of_the_opened_updates_and_its_manifest_has_their_norms(cluster):

@@ -16,14 +16,17 @@ BLOCK_ROWS = 4096
 
 def compute_sketch(elements: "Elements") -> bytes:
     sums, step = np.zeros((SUM_COUNT, ROW_ELEMENTS), "<f8"), BLOCK_ROWS * ROW_ELEMENTS
+    # einsum is several times faster if its sums run along the last axis of both operands.
+    columns = np.empty((ROW_ELEMENTS, BLOCK_ROWS))
     for start in range(0, len(elements), step):
-        block, values = np.zeros(step), elements[start : start + step]
-        block[: len(values)] = values
+        if len(values := elements[start : start + step]) < step:
+            values = np.concatenate([values, np.zeros(step - len(values), values.dtype)])
         stream = blake3(start.to_bytes(8)).digest(SUM_COUNT * BLOCK_ROWS // 8)
         signs = 2.0 * np.unpackbits(np.frombuffer(stream, np.uint8)).reshape(SUM_COUNT, BLOCK_ROWS) - 1
         with np.errstate(all="ignore"):
+            columns[:] = values.reshape(BLOCK_ROWS, ROW_ELEMENTS).T
             # `@` calls OpenBLAS, which exits the process if it cannot allocate its buffer.
-            sums += np.einsum("ij,jk->ik", signs, block.reshape(BLOCK_ROWS, ROW_ELEMENTS))
+            sums += np.einsum("ij,kj->ik", signs, columns)
     return sums.tobytes()
 
 
