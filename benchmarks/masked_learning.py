@@ -1,28 +1,37 @@
 """Held-out loss of real training through a masked local cluster, beside FedAvg on the same batches.
 
-python -m benchmarks.masked_learning --seed 1 [--rounds 12] [--outlier]
+python -m benchmarks.masked_learning SCENARIO --seed 1 [--rounds 12]
 
-The weights are the members' example counts, 100:1 from the largest to the smallest. A round is an epoch. The
-learning rate rises during the first quarter of the rounds, and then falls to 0. With `--outlier`, all members
-have equal sizes, and the last one multiplies its change by 5 in every round. It needs the `transformers`
-extra and Debian's `fortunes`. Prints one JSON line per round.
+The weights are the members' example counts. A round is an epoch. The learning rate rises during the first
+quarter of the rounds, and then falls to 0. `plaintext_loss` is that of a plaintext task's default rule, so it
+shows what clipping costs without masks. It needs the `transformers` extra, Debian's `fortunes` and 3 cores.
+Prints one JSON line per round.
 """
 
 import argparse
 import json
 import math
+import multiprocessing
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
 from benchmarks.topic_classification import Scenario
-from benchmarks.unequal_members import BATCH_SIZE, Trainers
+from benchmarks.unequal_members import BATCH_SIZE, Trainers, aggregate_updates
 from tests.cluster.harness import TIMEOUT, run_cluster
 
-UNEQUAL_SIZES, EQUAL_SIZES = (1600, 400, 160, 80, 40, 24, 16, 16), (160,) * 8
+SCENARIOS = {
+    # The weights of these two are 100:1. The largest member has a third of the examples, or two thirds.
+    "forty": Scenario(tuple(max(4, round(400 / rank**1.25)) for rank in range(1, 41)), learning_rate=2e-3),
+    "dominant": Scenario((1600, 400, 160, 80, 40, 24, 16, 16)),
+    # The last member multiplies its change by OUTLIER_FACTOR in every round, except under FedAvg.
+    "outlier": Scenario((160,) * 8),
+}
 OUTLIER_FACTOR = 5
+# The other members only train.
+SERVER_MEMBER_COUNT = 4
 
 
 def train_round(trainers, scenario, parent, round_number, round_count, outlier_factor):
@@ -37,14 +46,17 @@ def train_round(trainers, scenario, parent, round_number, round_count, outlier_f
     return updates
 
 
-def compute_fedavg_losses(scenario, seed, round_count):
-    """Return the loss of each model, from model 0 on. No member is an outlier, and nothing is clipped."""
+def compute_reference_losses(scenario, seed, round_count, rule=None, outlier_factor=1):
+    """Return the loss of each model from model 0 on, under a plaintext `rule`, or else under FedAvg."""
     trainers = Trainers(scenario, seed)
     model = trainers.get_weights()
     losses = [trainers.compute_held_out_loss(model)]
     for round_number in range(1, round_count + 1):
-        updates = train_round(trainers, scenario, model, round_number, round_count, 1)
-        model = np.average(np.array(updates, np.float64), 0, scenario.sizes).astype(np.float32)
+        updates = train_round(trainers, scenario, model, round_number, round_count, outlier_factor)
+        if rule:
+            model = aggregate_updates(rule, model, updates, scenario.sizes, scenario.sizes)[0]
+        else:
+            model = np.average(np.array(updates, np.float64), 0, scenario.sizes).astype(np.float32)
         losses.append(trainers.compute_held_out_loss(model))
     return losses
 
@@ -54,9 +66,12 @@ def run_masked_rounds(scenario, seed, round_count, directory, outlier_factor=1):
     trainers = Trainers(scenario, seed)
     trainers.save_adapter(directory / "initial")
     members = [{"name": f"member-{index:02}", "weight": size} for index, size in enumerate(scenario.sizes)]
+    for member in members[SERVER_MEMBER_COUNT:]:
+        member["roles"] = ["trainer"]
     settings = {"model": directory / "initial", "aggregation": {"privacy": "masked"}}
-    # With fewer inputs, the largest member's update could be nearly the whole sum.
-    settings |= {"rounds": {"min_updates": len(members)}}
+    if len(set(scenario.sizes)) > 1:
+        # With fewer inputs, the largest member's update could be nearly the whole sum.
+        settings |= {"rounds": {"min_updates": len(members)}}
     with run_cluster(directory / "cluster", members, **settings) as cluster, ThreadPoolExecutor() as executor:
         clients = [cluster.get_client(name) for name in cluster.members]
         model = clients[0].get_model(timeout=TIMEOUT)
@@ -74,20 +89,23 @@ def run_masked_rounds(scenario, seed, round_count, directory, outlier_factor=1):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=12)
-    parser.add_argument("--outlier", action="store_true")
     options = parser.parse_args()
-    arguments = Scenario(EQUAL_SIZES if options.outlier else UNEQUAL_SIZES), options.seed, options.rounds
-    fedavg_losses = compute_fedavg_losses(*arguments)
-    with tempfile.TemporaryDirectory() as directory:
-        factor = OUTLIER_FACTOR if options.outlier else 1
-        for manifest, loss in run_masked_rounds(*arguments, Path(directory), factor):
-            row = {"round": manifest.round_number, "loss": loss}
-            row |= {"fedavg_loss": fedavg_losses[manifest.round_number], "norms": manifest.norms}
+    arguments = SCENARIOS[options.scenario], options.seed, options.rounds
+    factor = OUTLIER_FACTOR if options.scenario == "outlier" else 1
+    pool = ProcessPoolExecutor(2, multiprocessing.get_context("spawn"))
+    with pool, tempfile.TemporaryDirectory() as directory:
+        fedavg = pool.submit(compute_reference_losses, *arguments)
+        plaintext = pool.submit(compute_reference_losses, *arguments, "scaled_clipped_mean", factor)
+        for manifest, loss in list(run_masked_rounds(*arguments, Path(directory), factor)):
+            number = manifest.round_number
+            row = {"round": number, "loss": loss, "fedavg_loss": fedavg.result()[number]}
+            row |= {"plaintext_loss": plaintext.result()[number], "norms": manifest.norms}
             row |= {"clip_factors": {item.member: item.clip_factor for item in manifest.inputs}}
             row |= {"excluded": {item.member: item.reason for item in manifest.excluded}}
-            print(json.dumps(row), flush=True)
+            print(json.dumps(row))
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ import pytest
 
 pytest.importorskip("peft")
 
-from benchmarks.masked_learning import OUTLIER_FACTOR, compute_fedavg_losses, run_masked_rounds
+from benchmarks.masked_learning import OUTLIER_FACTOR, compute_reference_losses, run_masked_rounds
 from benchmarks.topic_classification import TEXT_DIRECTORY, Scenario
 
 pytestmark = pytest.mark.skipif(not TEXT_DIRECTORY.is_dir(), reason="needs Debian's fortunes")
@@ -13,7 +13,7 @@ SEED, ROUND_COUNT = 1, 4
 
 def test_unequal_members_with_warmup_reach_the_loss_of_fedavg(tmp_path):
     scenario = Scenario((400, 40, 8, 4))
-    initial_loss, *_, expected = compute_fedavg_losses(scenario, SEED, ROUND_COUNT)
+    initial_loss, *_, expected = compute_reference_losses(scenario, SEED, ROUND_COUNT)
     manifests, losses = zip(*run_masked_rounds(scenario, SEED, ROUND_COUNT, tmp_path), strict=True)
     assert {(item.privacy, len(item.inputs)) for item in manifests} == {("masked", 4)}
     assert expected < 0.95 * initial_loss
