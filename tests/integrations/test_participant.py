@@ -3,18 +3,17 @@
 import logging
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
-from dataclasses import replace
+from contextlib import ExitStack, closing, nullcontext
 from unittest import mock
 
 import pytest
 
 from fedvault import Client, InvalidInputError, UnavailableError
-from fedvault.adapters.directory import WEIGHTS_FILE
 from fedvault.adapters.reader import build_payload
-from fedvault.adapters.writer import save_adapter
-from fedvault.home.signing_log import reserve_round
-from fedvault.integrations.participant import PENDING_DIRECTORY_NAME, Participant
+from fedvault.client.submission import Submission
+from fedvault.home.outbox import OutboxFile, OutboxHeader
+from fedvault.home.training_log import TrainingLog
+from fedvault.integrations.participant import Participant
 from fedvault.integrations.updates import RepeatedUpdateError
 from fedvault.remote.certification import UPLOAD_STAGE
 from fedvault.shards.fingerprints import compute_fingerprint
@@ -38,6 +37,15 @@ def participant(cluster):
     with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
         yield participant
     assert cluster.get_client().list_evidence() == []
+
+
+def list_outbox_files(cluster):
+    return list(cluster.get_home(MEMBER).glob("outbox/*/*"))
+
+
+def crash_during_upload(participant, parent, update):
+    with mock.patch.object(Submission, "_store_update", side_effect=CrashError), pytest.raises(CrashError):
+        participant.complete_round(parent.next_round, update)
 
 
 def submit_other_updates(cluster, parent):
@@ -76,7 +84,7 @@ def test_restart_submits_the_signed_bytes(cluster, participant, is_saved_before_
     assert len(model.manifest.inputs) == 4
     certified = cluster.get_client().get_update(model.round_number, MEMBER).tensors
     assert all((certified[name] == values).all() for name, values in update.items())
-    assert not list((cluster.get_home(MEMBER) / PENDING_DIRECTORY_NAME).iterdir())
+    assert list_outbox_files(cluster) == []
 
 
 def test_earlier_update_of_the_member_stands(cluster, participant):
@@ -110,7 +118,7 @@ def test_round_without_a_model_keeps_the_parent(cluster, participant):
     parent = participant.join()
     for member in cluster.members[1:]:
         out_of_range = {name: values + 1000 for name, values in parent.tensors.items()}
-        cluster.get_client(member).submit_update(out_of_range, parent.next_round)
+        cluster.get_client(member).submit_update(out_of_range, parent.next_round, skip_checks=True)
     model = participant.complete_round(parent.next_round, cluster.create_update(MEMBER, 0, parent))
     assert (model.fingerprint, model.next_round) == (parent.fingerprint, parent.next_round + 1)
 
@@ -169,8 +177,6 @@ def test_pending_updates_stay_in_the_home_and_are_deleted(cluster, tmp_path, mon
     home = cluster.get_home(MEMBER)
     monkeypatch.setenv("HOME", str(home.parent))
     monkeypatch.chdir(tmp_path)
-    interrupted_copy = home / PENDING_DIRECTORY_NAME / ".round-0.0123456789abcdef.tmp"
-    interrupted_copy.mkdir(parents=True)
     with closing(Participant(f"~/{home.name}", timeout=TIMEOUT)) as participant:
         parent = participant.join()
         submit_other_updates(cluster, parent)
@@ -178,7 +184,7 @@ def test_pending_updates_stay_in_the_home_and_are_deleted(cluster, tmp_path, mon
             parent.next_round, cluster.create_update(MEMBER, parent.next_round, parent)
         )
     assert not list(tmp_path.iterdir())
-    assert not list(interrupted_copy.parent.iterdir())
+    assert list_outbox_files(cluster) == []
 
 
 def test_momentum_follows_the_lineage_through_restarts_empty_rounds_and_rollbacks(create_cluster):
@@ -199,7 +205,7 @@ def test_momentum_follows_the_lineage_through_restarts_empty_rounds_and_rollback
 
         for member in cluster.members[1:]:
             out_of_range = {name: values + 1000 for name, values in second.tensors.items()}
-            cluster.get_client(member).submit_update(out_of_range, 3)
+            cluster.get_client(member).submit_update(out_of_range, 3, skip_checks=True)
         assert participant.complete_round(3, cluster.create_update(MEMBER, 3, second)).round_number == 2
         assert_start(participant, second, first)
 
@@ -251,18 +257,14 @@ def test_joining_member_waits_for_its_first_round(create_cluster, caplog):
 
 def test_pending_update_from_another_parent_is_discarded(cluster, participant):
     """The round had another parent before the ledger was restored from a backup."""
-    parent = participant.join()
-    earlier = Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)
-    with closing(earlier), mock.patch.object(Client, "submit_update", side_effect=CrashError):
-        with mock.patch.object(
-            Client, "wait_for_parent", return_value=replace(parent, fingerprint="00" * 32)
-        ):
-            earlier.join()
-        with pytest.raises(CrashError):
-            earlier.complete_round(parent.next_round, cluster.create_update(MEMBER, 99, parent))
-    with mock.patch.object(Client, "submit_update", side_effect=AssertionError):
-        assert participant.join().next_round == parent.next_round
-    assert not list((cluster.get_home(MEMBER) / PENDING_DIRECTORY_NAME).iterdir())
+    client = cluster.get_client(MEMBER)
+    parent = client.wait_for_parent(timeout=TIMEOUT)
+    payload = build_payload(cluster.create_update(MEMBER, 99, parent), parent.spec)
+    header = OutboxHeader(compute_fingerprint(payload), bytes(32), "")
+    OutboxFile(client.home, parent.next_round).add_update(header, payload)
+    assert participant.join().next_round == parent.next_round
+    assert client.get_round().updates == []
+    assert list_outbox_files(cluster) == []
 
 
 @pytest.mark.parametrize("timeout", [None, 86400])
@@ -303,11 +305,9 @@ def test_state_of_unknown_age_is_cleared_after_the_homes_last_update_was_revoked
     cluster = create_cluster()
     client = cluster.get_client(MEMBER)
     parent = client.get_model(timeout=TIMEOUT)
-    client.submit_update(cluster.create_update(MEMBER, 1, parent), parent=parent, timeout=TIMEOUT)
-    client.revoke_update(1, reason="bad data", timeout=TIMEOUT)
-    if is_killed_in_submission:
-        cluster.delete_from_home(MEMBER, "training")
-        (cluster.get_home(MEMBER) / PENDING_DIRECTORY_NAME / "round-1").mkdir(parents=True)
+    with mock.patch.object(TrainingLog, "record_saved_round") if is_killed_in_submission else nullcontext():
+        client.submit_update(cluster.create_update(MEMBER, 1, parent), parent=parent, timeout=TIMEOUT)
+        client.revoke_update(1, reason="bad data", timeout=TIMEOUT)
     submit_other_updates(cluster, parent)
     for member in cluster.members[:2]:
         with closing(Participant(cluster.get_home(member), timeout=TIMEOUT)) as participant:
@@ -324,49 +324,16 @@ def test_running_member_reports_metrics_after_it_has_joined_a_second_task(create
     assert [item.metrics for item in cluster.get_client().list_metrics()] == [{"loss": 1.0}]
 
 
-@pytest.mark.parametrize("file_name", ["adapter_model.safetensors", "adapter_config.json"])
-def test_damaged_pending_update_is_discarded(cluster, participant, file_name):
-    earlier = Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)
-    with closing(earlier), mock.patch.object(Client, "submit_update", side_effect=CrashError):
+@pytest.mark.parametrize("offset", [40, -3], ids=["header", "payload"])
+def test_damaged_pending_update_is_discarded(cluster, participant, offset):
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as earlier:
         parent = earlier.join()
-        with pytest.raises(CrashError):
-            earlier.complete_round(parent.next_round, cluster.create_update(MEMBER, 98, parent))
-    (path,) = (cluster.get_home(MEMBER) / PENDING_DIRECTORY_NAME).glob(f"*/{file_name}")
+        crash_during_upload(earlier, parent, cluster.create_update(MEMBER, 98, parent))
+    (path,) = list_outbox_files(cluster)
     content = bytearray(path.read_bytes())
-    content[-3] ^= 1
+    content[offset] ^= 1
     path.write_bytes(content)
     submit_other_updates(cluster, parent)
     assert participant.join().next_round == parent.next_round
     update = cluster.create_update(MEMBER, parent.next_round, parent)
     assert len(participant.complete_round(parent.next_round, update).manifest.inputs) == 4
-
-
-def save_update_of_release_0_2(cluster, participant, parent):
-    """Return the payload and the directory of a pending update without a card."""
-    payload = build_payload(cluster.create_update(MEMBER, 100 + parent.next_round, parent), participant.spec)
-    path = cluster.get_home(MEMBER) / PENDING_DIRECTORY_NAME / f"round-{parent.next_round}"
-    path.parent.mkdir(exist_ok=True)
-    save_adapter(path, payload, participant.spec)
-    return payload, path
-
-
-def test_unsigned_pending_update_of_release_0_2_is_discarded(cluster, participant):
-    parent = cluster.get_client(MEMBER).wait_for_parent(timeout=TIMEOUT)
-    payload, path = save_update_of_release_0_2(cluster, participant, parent)
-    content = bytearray(payload)
-    content[-3] ^= 1
-    (path / WEIGHTS_FILE).write_bytes(content)
-    submit_other_updates(cluster, parent)
-    assert participant.join().next_round == parent.next_round
-    update = cluster.create_update(MEMBER, parent.next_round, parent)
-    assert len(participant.complete_round(parent.next_round, update).manifest.inputs) == 4
-
-
-def test_signed_pending_update_of_release_0_2_is_submitted(cluster, participant):
-    client = cluster.get_client(MEMBER)
-    parent = client.wait_for_parent(timeout=TIMEOUT)
-    payload, _ = save_update_of_release_0_2(cluster, participant, parent)
-    reserve_round(client.home, parent.next_round, compute_fingerprint(payload))
-    submit_other_updates(cluster, parent)
-    assert participant.join().round_number == parent.next_round
-    assert client.get_update(parent.next_round, MEMBER, timeout=TIMEOUT).payload == payload

@@ -459,7 +459,7 @@ def test_repeated_steps_after_rounds_without_a_model_are_accepted(create_cluster
         def on_step_begin(self, args, state, control, **options):
             update = {name: values + 1000 for name, values in parent.tensors.items()}
             for peer in cluster.members[1:]:
-                cluster.get_client(peer).submit_update(update, state.global_step + 1)
+                cluster.get_client(peer).submit_update(update, state.global_step + 1, skip_checks=True)
 
     arguments = {"optim": optimizer_name, "num_train_epochs": 3, "per_device_train_batch_size": 8}
     Member(cluster, tmp_path).create_trainer(callbacks=[OutOfRangePeersCallback()], **arguments).train()

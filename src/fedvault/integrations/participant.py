@@ -3,47 +3,35 @@
 import logging
 import math
 import os
-import shutil
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import cached_property, partial
-from pathlib import Path
 from typing import Any, TypeVar
 
-from blake3 import blake3
 from msgspec.structs import replace
 
-from fedvault.adapters.directory import WEIGHTS_FILE
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
-from fedvault.adapters.writer import CARD_FILE, has_saved_config, save_adapter
 from fedvault.client.api import Client
-from fedvault.client.results import Model
-from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
-from fedvault.formats.encoding import Buffer
+from fedvault.client.results import Certificate, Model
+from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.plans import Plan, parse_plan
-from fedvault.formats.round_ids import DEFAULT_TASK, build_round_id
 from fedvault.formats.spec import AdapterSpec
-from fedvault.home.signing_log import read_reservation
-from fedvault.home.training_log import TrainingLog
 from fedvault.integrations.deadlines import Deadline, RoundTime
 from fedvault.integrations.updates import (
     RepeatedUpdateError,
     Tensors,
     add_momentum,
     check_changed,
-    check_range,
 )
 from fedvault.ledger.heads import Head
 from fedvault.ledger.retractions import list_ancestor_rounds
 from fedvault.runtime.arguments import RoundNumber, check_arguments
-from fedvault.runtime.files import create_directory
 
 T = TypeVar("T")
 
-PENDING_DIRECTORY_NAME = "pending-updates"
 _RETRY_DELAY_SECONDS = 1.0
 # Training continues without the results of these requests.
 _POLL_TIMEOUT_SECONDS = 10.0
@@ -51,27 +39,8 @@ _REPORT_TIMEOUT_SECONDS = 120.0
 MOMENTUM_TIMEOUT_SECONDS = 60.0
 # Each earlier run of the same script causes one refusal. Training that no longer changes causes all of them.
 _MAX_REPLAY_COUNT = 8
-_CHECKSUM_LABEL = "BLAKE3 of the weights: "
 
 _logger = logging.getLogger(__name__)
-
-
-def _format_checksum(payload: Buffer) -> str:
-    return f"{_CHECKSUM_LABEL}{blake3(payload).hexdigest()}"
-
-
-def _has_checksum(path: Path) -> bool:
-    """A pending update of release 0.2 has none."""
-    return (path / CARD_FILE).is_file() and _CHECKSUM_LABEL.encode() in (path / CARD_FILE).read_bytes()
-
-
-def _is_damaged(path: Path, spec: AdapterSpec) -> bool:
-    """Return whether a pending update differs from its checksum."""
-    if not _has_checksum(path):
-        return False
-    card, weights_path = (path / CARD_FILE).read_bytes(), path / WEIGHTS_FILE
-    has_files = weights_path.is_file() and has_saved_config(path, spec)
-    return not has_files or _format_checksum(weights_path.read_bytes()).encode() not in card
 
 
 class Participant:
@@ -80,8 +49,8 @@ class Participant:
     The caller alternates between training and `join` or `complete_round`, which return a global model.
 
     The caller trains from `start_tensors`: that model, with the plan's momentum.
-    A home signs one fingerprint per round, and training does not reproduce its bytes. So each update is
-    durable in the home before it is signed, and a restarted process submits that copy again.
+    A home signs one fingerprint per round, and training does not reproduce its bytes. So a restarted process
+    first completes the submission in the home's outbox.
     `timeout` bounds each request with its retries, in seconds; None retries without a limit.
     """
 
@@ -91,8 +60,6 @@ class Participant:
     ) -> None:
         self._timeout = timeout
         self._client = Client(home, task=task)
-        suffix = "" if self._client.task == DEFAULT_TASK else f"-{self._client.task}"
-        self._pending_directory = self._client.home.directory / f"{PENDING_DIRECTORY_NAME}{suffix}"
         self._parent: Model | None = None
         self._replay_counts = Counter[int]()
         self._earlier_round = 0
@@ -130,21 +97,10 @@ class Participant:
             self._retry(lambda timeout: self._client.check_task_named(timeout=timeout))
             # A task that is created later does not make this run's task ambiguous.
             self._client.session.is_task_named = True
-            # An earlier process can have been killed after its update was saved, and before it noted that.
-            saved_round = TrainingLog(self._client.home, self._client.task).read_saved_round() or 0
-            self._earlier_round = max([saved_round, *self._list_pending_paths().values()])
-        while True:
-            model = self._retry(partial(self._client.wait_for_parent, min_round))
-            self._remove_update_of_other_parent(model)
-            self._remove_damaged_update(model)
-            if model.is_final or not self._get_pending_path(model.next_round).is_dir():
-                break
-            _logger.info("round %d: submitting the update of an earlier process", model.next_round)
-            with suppress(RepeatedUpdateError):
-                self._submit_pending_update(model)
-            if self._get_pending_path(model.next_round).is_dir():
-                min_round = model.next_round + 1
-        self._remove_pending_updates(math.inf if model.is_final else model.next_round)
+            self._earlier_round = self._client.read_last_round()
+        model = self._retry(partial(self._client.wait_for_parent, min_round))
+        while not model.is_final and self._finish_earlier_update(model):
+            model = self._retry(partial(self._client.wait_for_parent, model.next_round + 1))
         self.start_tensors, self._parent = self._compute_start_tensors(model), model
         self.deadline.begin_round(model.next_round)
         return model
@@ -201,17 +157,11 @@ class Participant:
                 "complete_round returned last"
             )
         start_time = time.monotonic()
-        payload = build_payload(tensors, self.spec)
-        update = PayloadLayout(self.spec).get_tensors(payload)
-        check_range(update, self._parent.tensors)
+        update = PayloadLayout(self.spec).get_tensors(build_payload(tensors, self.spec))
         for untrained in (self._parent.tensors, self.start_tensors):
             check_changed(update, untrained)
-        pending_path = self._get_pending_path(round_number)
-        if not pending_path.is_dir():
-            create_directory(self._pending_directory, 0o700)
-            card = f"Trained from model {self._parent.fingerprint}. {_format_checksum(payload)}"
-            save_adapter(pending_path, payload, self.spec, card)
-        self._submit_pending_update(self._parent, is_early=is_early)
+        submit = partial(self._client.submit_update, update, parent=self._parent, max_round=round_number)
+        self._submit_update(round_number, lambda timeout: submit(timeout=timeout), is_early=is_early)
         self.deadline.submission_seconds = time.monotonic() - start_time
         return self.join(round_number + 1)
 
@@ -271,56 +221,34 @@ class Participant:
         round_number = self._client.get_round(model.round_number, timeout=timeout).parent_round
         return self._client.get_model(round_number, timeout=timeout)
 
-    def _get_pending_path(self, round_number: int) -> Path:
-        return self._pending_directory / f"round-{round_number}"
-
-    def _remove_update_of_other_parent(self, parent: Model) -> None:
-        """After the ledger is restored from a backup, a round's number can get another parent."""
-        path = self._get_pending_path(parent.next_round)
-        with suppress(FileNotFoundError):
-            if parent.fingerprint.encode() not in (path / CARD_FILE).read_bytes():
-                _logger.warning("round %d: discarding an update from another parent", parent.next_round)
-                shutil.rmtree(path)
-
-    def _remove_damaged_update(self, parent: Model) -> None:
-        """An update without a checksum stays only if the home has a reserved fingerprint to verify it."""
-        path = self._get_pending_path(parent.next_round)
-        round_id = build_round_id(self._client.task, parent.next_round)
-        if _is_damaged(path, parent.spec):
-            _logger.warning("round %d: discarding the damaged update in %s", parent.next_round, path)
-            shutil.rmtree(path)
-        elif path.is_dir() and not _has_checksum(path) and not read_reservation(self._client.home, round_id):
-            _logger.warning(
-                "round %d: discarding the update in %s, which has no checksum", parent.next_round, path
-            )
-            shutil.rmtree(path)
-
-    def _list_pending_paths(self) -> dict[Path, int]:
-        """Return their rounds. Include the temporary directories, `.round-N.*.tmp`, of killed processes."""
-        paths = self._pending_directory.glob("*round-*")
-        numbers = {path: path.name.partition("round-")[2].partition(".")[0] for path in paths}
-        return {path: int(number) for path, number in numbers.items() if number.isdecimal()}
-
-    def _remove_pending_updates(self, next_round: float) -> None:
-        for path, number in self._list_pending_paths().items():
-            if number < next_round:
-                shutil.rmtree(path, ignore_errors=True)
-
-    def _submit_pending_update(self, parent: Model, *, is_early: bool = False) -> None:
-        round_number, path = parent.next_round, self._get_pending_path(parent.next_round)
-
-        def submit(timeout: float | None) -> None:
-            if _is_damaged(path, parent.spec):
-                raise IntegrityError(f"the update in {path} differs from its checksum; restart the script")
-            self._client.submit_update(path, parent=parent, max_round=round_number, timeout=timeout)
-
+    def _finish_earlier_update(self, parent: Model) -> bool:
+        """Submit what an earlier process has left pending. Return whether the round takes no other update."""
+        number, client = parent.next_round, self._client
         try:
-            self._retry(submit)
+            if self._submit_update(number, lambda timeout: client.finish_update(parent, timeout=timeout)):
+                return True
+        except RepeatedUpdateError:
+            return False
+        if client.read_last_round() < number:
+            return False
+        # That process may have seen its update saved, which empties the outbox.
+        updates = self._retry(lambda timeout: client.get_round(number, timeout=timeout)).updates
+        return any(item.member == client.home.name for item in updates)
+
+    def _submit_update(
+        self,
+        round_number: int,
+        submit: Callable[[float | None], Certificate | None],
+        *,
+        is_early: bool = False,
+    ) -> bool:
+        """Return False if `submit` had no update. Return True if it is saved, or has missed its round."""
+        try:
+            if self._retry(submit) is None:
+                return False
             _logger.info("round %d: the update is saved", round_number)
         except RefusedError as error:
             if error.code == "replay":
-                # No retry can save this copy, and it would keep a restarted process from training another.
-                shutil.rmtree(path)
                 self._replay_counts[round_number] += 0 if is_early else 1
                 if self._replay_counts[round_number] <= _MAX_REPLAY_COUNT:
                     _logger.warning("round %d needs further training: %s", round_number, error)
@@ -328,6 +256,7 @@ class Participant:
             if error.code not in ("round_closed", "conflict", "task_finished", "erased"):
                 raise
             _logger.warning("round %d continues without this update: %s", round_number, error)
+        return True
 
     def _retry(self, request: Callable[[float | None], T]) -> T:
         """An attempt gets all of the remaining time, because a cancelled transfer would start again."""

@@ -5,7 +5,6 @@ from collections.abc import Mapping
 import numpy as np
 
 from fedvault.adapters.payload import Array, get_dtype
-from fedvault.aggregation.kernels import DELTA_LIMIT, measure_update
 from fedvault.errors import InvalidInputError, RefusedError
 
 Tensors = Mapping[str, Array]
@@ -31,16 +30,6 @@ def check_changed(update: Tensors, parent: Tensors) -> None:
         if all(map(is_unchanged, update)):
             raise UnchangedUpdateError(
                 "the update equals the global model that it starts from, expected the tensors after training"
-            )
-
-
-def check_range(update: Tensors, parent: Tensors) -> None:
-    """Raise InvalidInputError if the aggregators would exclude `update` as out_of_range."""
-    for name, values in update.items():
-        if measure_update(parent[name].ravel(), values.ravel()).out_of_range:
-            raise InvalidInputError(
-                f"tensor {name} differs from the global model by {DELTA_LIMIT:g} or more, so the update "
-                "would be excluded as out_of_range. The training diverged"
             )
 
 
