@@ -19,7 +19,7 @@ from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout, writ
 from tests.support.access_logs import read_events
 from tests.support.faulty_aggregators import hold_jobs, stall_call
 from tests.support.faulty_rounds import ControlledRound
-from tests.support.faulty_servers import record_fault, run_faulty, wrap_method
+from tests.support.faulty_servers import count_faults, record_fault, run_faulty, wrap_method
 from tests.support.storage import call_endpoint
 
 READER = "member-03"
@@ -85,39 +85,49 @@ def list_request_kinds(cluster, round_number):
     return {event["request"] for event in events}
 
 
-def test_waiting_member_downloads_the_delta_before_the_certification(cluster, tmp_path):
-    (path := tmp_path / jobs.CertifyModel.__name__).touch()
-    with (
-        run_faulty(cluster, hold_jobs, cluster.list_names("aggregator"), tmp_path),
-        wait_during_round(cluster) as (number, result),
-    ):
+@contextmanager
+def hold_certification(cluster, directory):
+    """Yield a function that waits for a predicate and for the attestation, and then lets the round end."""
+    path, names = directory / jobs.CertifyModel.__name__, cluster.list_names("aggregator")
+
+    def release_after(predicate):
         try:
-            wait_until(lambda: list_request_kinds(cluster, number))
-            assert not result.done()
+            wait_until(lambda: count_faults(cluster, *names) > fault_count and predicate())
         finally:
             path.unlink()
+
+    path.touch()
+    with run_faulty(cluster, hold_jobs, names, directory):
+        fault_count = count_faults(cluster, *names)
+        yield release_after
+
+
+def test_waiting_member_downloads_the_delta_before_the_certification(cluster, tmp_path):
+    with (
+        hold_certification(cluster, tmp_path) as release_after,
+        wait_during_round(cluster) as (number, result),
+    ):
+        release_after(lambda: list_request_kinds(cluster, number) and not result.done())
         assert 0.5 < result.result()[1] < MAX_DELTA_FRACTION
     assert list_request_kinds(cluster, number) == {"read_model_delta"}
 
 
 def test_member_outside_the_input_set_needs_no_query_after_the_certification(cluster, tmp_path, monkeypatch):
-    (path := tmp_path / jobs.CertifyModel.__name__).touch()
     client = cluster.get_client(READER)
-    with (
-        run_faulty(cluster, hold_jobs, cluster.list_names("aggregator"), tmp_path),
-        ThreadPoolExecutor(1) as executor,
-    ):
+    with hold_certification(cluster, tmp_path) as release_after, ThreadPoolExecutor(1) as executor:
         current = ControlledRound(cluster)
         current.submit_updates([READER])
         client.revoke_update(current.number, "test", timeout=TIMEOUT)
+        monkeypatch.setattr(outcomes, "get_round_state", get_open_round_state)
         result = executor.submit(client.wait_for_model, current.number, TIMEOUT)
-        try:
-            current.submit_updates(cluster.members[:3])
-            wait_until(lambda: list_request_kinds(cluster, current.number))
-            monkeypatch.setattr(outcomes, "get_round_state", None)
-        finally:
-            path.unlink()
+        current.submit_updates(cluster.members[:3])
+        release_after(lambda: list_request_kinds(cluster, current.number))
         assert [item.state for item in result.result().outcomes] == ["revoked"]
+
+
+async def get_open_round_state(ledger, head, round_number):
+    assert head.state.round.number == round_number, "the state of an ended round needs a query"
+    return head.state.round
 
 
 def test_member_that_arrives_after_the_certification_downloads_the_delta(cluster):
@@ -232,23 +242,13 @@ def test_relays_forward_the_delta_as_ciphertext(relay_cluster):
 
 
 def test_relays_fetch_whole_slices_for_a_reader_without_the_parent(relay_cluster, tmp_path):
-    cluster, path = relay_cluster, tmp_path / jobs.CertifyModel.__name__
-    path.touch()
-    with (
-        run_faulty(cluster, hold_jobs, cluster.list_names("aggregator"), tmp_path),
-        ThreadPoolExecutor(1) as executor,
-    ):
+    cluster, nodes = relay_cluster, relay_cluster.list_names("storage")
+    with hold_certification(cluster, tmp_path) as release_after, ThreadPoolExecutor(1) as executor:
         current = submit_updates(cluster)
         # An auditor keeps no model.
         result = executor.submit(current.auditor.wait_for_model, current.number, TIMEOUT)
-        nodes, expected = (
-            cluster.list_names("storage"),
-            {"organization": "auditor-0", "round": current.number},
-        )
-        try:
-            wait_until(lambda: read_events(cluster, "read", *nodes, request="read_model_slice", **expected))
-        finally:
-            path.unlink()
+        expected = {"organization": "auditor-0", "round": current.number}
+        release_after(lambda: read_events(cluster, "read", *nodes, request="read_model_slice", **expected))
         result.result()
     assert not read_events(cluster, "read", request="read_shard", **expected)
 

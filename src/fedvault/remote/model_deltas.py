@@ -1,15 +1,16 @@
 """The download of a masked round's model as a change of its parent (journal/2110)."""
 
 import asyncio
-import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
+from itertools import starmap
 
 import numpy as np
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import get_parts
+from fedvault.formats.config import Endpoint
 from fedvault.formats.definitions import Definition
 from fedvault.formats.model_requests import ReadModelDelta
 from fedvault.formats.round_ids import RoundId
@@ -18,10 +19,44 @@ from fedvault.masking.scales import SliceLayout
 from fedvault.remote.new_models import SliceReads, fetch_slices
 from fedvault.remote.transfers import Transfers, compute_transfer_timeout
 from fedvault.runtime.buffers import BufferPool
-from fedvault.runtime.tasks import gather_all, wait_for_first
+from fedvault.runtime.tasks import gather_all, start_tasks, wait_for_first
 from fedvault.shards.cipher import BlobCipher, count_encrypted_delta_bytes
 from fedvault.shards.hashes import VerifiedTable
 from fedvault.transfers.model_routes import ModelRoutes
+
+# A download starts once this share of its sources has the deltas. Up to a third may be faulty.
+READY_SOURCE_FRACTION = 2 / 3
+
+
+async def fetch_deltas_when_computed(
+    round_id: RoundId,
+    transfers: Transfers,
+    routes: ModelRoutes,
+    receiver: str,
+    reads: SliceReads,
+    buffers: BufferPool,
+) -> None:
+    """Like `fetch_slices`, from the time at which most sources have their deltas, or the model is attested.
+
+    Earlier reads would all be late. All committees get the seeds together, so a source that still computes
+    is on a slow or busy machine. The reads avoid it, which also shortens that member's own download.
+    """
+    probed_slices = routes.plan_probes(receiver)
+    pending_peers, ready_peers, is_ready = set(probed_slices), set[Endpoint](), asyncio.Event()
+
+    async def probe_source(peer: Endpoint, index: int) -> None:
+        request = ReadModelDelta(round_id, index, is_probe=True)
+        with suppress(FedvaultError):
+            await transfers.pool.call(peer, request, None, timeout=compute_transfer_timeout(0))
+            ready_peers.add(peer)
+        pending_peers.remove(peer)
+        if ready_peers and len(ready_peers) >= READY_SOURCE_FRACTION * len(ready_peers | pending_peers):
+            is_ready.set()
+
+    async with start_tasks(*starmap(probe_source, probed_slices.items())):
+        await wait_for_first(is_ready.wait(), reads.has_table.wait())
+        reads = reads._replace(is_lagging=lambda peer: peer in probed_slices and peer not in ready_peers)
+        await fetch_slices(transfers, routes, receiver, reads, buffers)
 
 
 class DeltaDownload:
@@ -44,24 +79,6 @@ class DeltaDownload:
         parts[1][:] = parent_parts[1]
         self._cipher.verify_slice(self._table.hashes, index, parts)
 
-    async def _wait_for_deltas(self, transfers: Transfers, routes: ModelRoutes, receiver: str) -> None:
-        """Return once the nearest source has a delta, or else once the model is attested.
-
-        All committees get the seeds at about the same time. Reads that began before that would all be late.
-        """
-
-        async def probe_nearest_source() -> None:
-            peers = {routes.list_sources(index, receiver)[0].peer: index for index in range(slice_count)}
-            peer = min(peers, key=lambda peer: pool.get_round_trip(peer) or math.inf)
-            request = ReadModelDelta(self._round_id, peers[peer], is_probe=True)
-            with suppress(FedvaultError):
-                await pool.call(peer, request, None, timeout=compute_transfer_timeout(0))
-                return
-            await asyncio.Future()
-
-        pool, slice_count = transfers.pool, self._shape.slice_count
-        await wait_for_first(probe_nearest_source(), self._has_table.wait())
-
     async def run(
         self,
         transfers: Transfers,
@@ -80,14 +97,9 @@ class DeltaDownload:
             self._cipher, self._table = await fetch_table()
             self._has_table.set()
 
-        async def receive_deltas() -> None:
-            if not is_computed:
-                await self._wait_for_deltas(transfers, routes, receiver)
-            body_bytes = [count_encrypted_delta_bytes(self._shape, index) for index in range(slice_count)]
-            create_request = partial(ReadModelDelta, self._round_id)
-            reads = SliceReads(create_request, body_bytes, self._accept_delta, self._has_table)
-            await fetch_slices(transfers, routes, receiver, reads, self._buffers)
-
-        slice_count = self._shape.slice_count
-        await gather_all([receive_table(), receive_deltas()])
+        indexes, create_request = range(self._shape.slice_count), partial(ReadModelDelta, self._round_id)
+        body_bytes = [count_encrypted_delta_bytes(self._shape, index) for index in indexes]
+        reads = SliceReads(create_request, body_bytes, self._accept_delta, self._has_table)
+        fetch = fetch_slices if is_computed else partial(fetch_deltas_when_computed, self._round_id)
+        await gather_all([receive_table(), fetch(transfers, routes, receiver, reads, self._buffers)])
         return self._payload

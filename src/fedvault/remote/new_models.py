@@ -152,6 +152,7 @@ class SliceReads(NamedTuple):
     body_bytes: Sequence[int]
     accept: Callable[[int, memoryview], None]
     has_table: asyncio.Event
+    is_lagging: Callable[[Endpoint], bool] = lambda _: False
 
 
 async def fetch_slices(
@@ -202,7 +203,7 @@ async def fetch_slices(
         return sources if job.tried.issuperset(preferred) else preferred
 
     async def fetch_slice(index: int) -> None:
-        sources = routes.list_sources(index, receiver)
+        sources = routes.list_sources(index, receiver, reads.is_lagging)
         while index not in verified:
             job = Job(
                 1,

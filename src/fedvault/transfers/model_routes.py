@@ -32,6 +32,8 @@ AGGREGATOR_MODEL_COUNT = 6
 RELAY_COST, FALLBACK_COST, COMMITTEE_COST, STANDBY_COST = 1.0, 3.0, 8.0, 64.0
 # A reader's own aggregator needs no link, and a near one has a short slow start.
 NEAR_COST = COMMITTEE_COST / 4
+# An active machine that computes later than most others.
+LAGGING_COST = COMMITTEE_COST * 4
 # If the trainers' links exceed the senders' by this ratio, the reads of all of them together are limited to
 # this much of the senders' time.
 MAX_RECEIVER_CAPACITY_RATIO, SENDER_QUEUE_SECONDS = 2.0, 1.2
@@ -195,13 +197,23 @@ class ModelRoutes:
             for slices, items in sources.items()
         }
 
-    def list_sources(self, slice_index: int, receiver: str) -> list[Source]:
+    def list_sources(
+        self, slice_index: int, receiver: str, is_lagging: Callable[[Endpoint], bool] = lambda _: False
+    ) -> list[Source]:
         """Return the slice's sources, the preferred one first. A relay's `route` identifies its member."""
         receiver_index = self._receiver_indexes.get(receiver, 0)
         aggregators = _list_committee_sources(self._config, self._partitions[slice_index], receiver_index)
         if not self.relays:
             own = self._config.active_aggregators.get(receiver)
-            return _prefer_source(aggregators, lambda peer: 0 if own and peer in own.endpoints else math.inf)
+            sources = _prefer_source(
+                aggregators, lambda peer: 0 if own and peer in own.endpoints else math.inf
+            )
+            return [
+                item._replace(cost=LAGGING_COST)
+                if item.cost == COMMITTEE_COST and is_lagging(item.peer)
+                else item
+                for item in sources
+            ]
         first = bisect_right(self._bounds, slice_index + receiver_index / len(self._receiver_indexes)) - 1
         sources = [Source(0, self._get_relay(first, slice_index), RELAY_COST, first)]
         # Half of the receivers prefer each fallback. One with a slower link has less capacity to spare.
@@ -210,6 +222,16 @@ class ModelRoutes:
             cost = FALLBACK_COST * max(1.0, self._rates[first] / self._rates[member_index])
             sources.append(Source(0, self._get_relay(member_index, slice_index), cost, member_index))
         return sources + aggregators
+
+    def plan_probes(self, receiver: str) -> dict[Endpoint, int]:
+        """Return the receiver's preferred relays or else all active machines, each with its last slice."""
+        max_cost = RELAY_COST if self.relays else COMMITTEE_COST
+        return {
+            source.peer: index
+            for index in range(self._slice_count)
+            for source in self.list_sources(index, receiver)
+            if source.cost <= max_cost
+        }
 
     def _plan_connections(
         self, peers: Iterable[Endpoint], bytes_per_read: float, min_bytes: int

@@ -159,7 +159,7 @@ class Pool:
             times.append(read_loop_time())
         return tuple(times)
 
-    async def call(self, endpoint, request, response_type, *, into, timeout, min_byte_rate=None):
+    async def call(self, endpoint, request, response_type, *, into=b"", timeout, min_byte_rate=None):
         links, session = self._links, self.get_peer(endpoint)
         session.requested_bytes += len(into)
         if (count := session.count_connections(session.requested_bytes)) > session.connection_count:
@@ -169,6 +169,7 @@ class Pool:
             await asyncio.sleep(links.get_delay(self._host, session.sender))
             await self._handle_request(endpoint, request)
             await asyncio.sleep(links.get_delay(session.sender, self._host))
-            await links.transmit_body(session, len(into))
+            if into:
+                await links.transmit_body(session, len(into))
         finally:
             session.requested_bytes -= len(into)

@@ -19,7 +19,8 @@ from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Code
 from fedvault.formats.model_requests import ReadModelDelta, ReadModelSlice
 from fedvault.formats.spec import AdapterSpec, TensorSpec
-from fedvault.remote.new_models import SliceReads, download_model, fetch_slices, read_early
+from fedvault.remote.model_deltas import fetch_deltas_when_computed
+from fedvault.remote.new_models import SliceReads, download_model, read_early
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import gather_all, start_tasks
 from fedvault.shards.cipher import count_encrypted_delta_bytes
@@ -55,6 +56,9 @@ class Case:
     seed: int = 0
     # The trainers then download deltas, and the aggregators of `reply_delays` wait too.
     is_masked: bool = False
+    # The seconds after the decision at which an aggregator has its slices, and at which the table exists.
+    compute_seconds: dict = field(default_factory=dict)
+    table_seconds: float = TABLE_SECONDS
 
 
 def create_consortium(case):
@@ -125,7 +129,10 @@ class Distribution:
                 await asyncio.sleep(self._case.reply_delays.get(host, 0))
             await asyncio.shield(self._start_relay_read(endpoint, request.slice_index))
         elif self._case.is_masked:
-            await asyncio.sleep(self._case.reply_delays.get(host, 0))
+            compute_time = self._start_time + self._case.compute_seconds.get(host, 0)
+            await asyncio.sleep(
+                max(0, compute_time - read_loop_time()) + self._case.reply_delays.get(host, 0)
+            )
 
     async def _read_shard(self, node, shard_index):
         transfers, chunk_bytes = self._nodes[node], self._geometry.chunk_bytes
@@ -147,14 +154,14 @@ class Distribution:
         if self._case.is_masked:
             sizes = [count_encrypted_delta_bytes(self._header.size, item) for item in self._geometry.stripes]
             reads = SliceReads(partial(ReadModelDelta, 1), sizes, lambda *_: None, asyncio.Event())
-            asyncio.get_running_loop().call_later(TABLE_SECONDS, reads.has_table.set)
-            await fetch_slices(self._members[index], self._routes, name, reads, buffers)
+            asyncio.get_running_loop().call_later(self._case.table_seconds, reads.has_table.set)
+            await fetch_deltas_when_computed(1, self._members[index], self._routes, name, reads, buffers)
         else:
             await download_model(self._members[index], self._routes, name, cipher, table, buffers)
         return read_loop_time()
 
     async def _run_round(self):
-        start_time, self._relayed, case = read_loop_time(), {}, self._case
+        self._start_time, self._relayed, case = read_loop_time(), {}, self._case
         working = [
             index for index in range(SERVER_COUNT) if index not in (*case.dead_members, *case.link_mbit)
         ] or range(SERVER_COUNT)
@@ -168,7 +175,7 @@ class Distribution:
             end_times = await gather_all(
                 [*map(self._read_model, self._members), *map(self._read_shard, holders, range(14))]
             )
-        seconds = [time - start_time for time in end_times]
+        seconds = [time - self._start_time for time in end_times]
         await asyncio.sleep(PAUSE_SECONDS)
         return dict(zip(self._members, seconds, strict=False)), max(seconds[len(self._members) :])
 
@@ -191,6 +198,19 @@ def draw_slow_links(seed):
     return {index: generator.randint(100, 500) for index in draw_members(seed, SERVER_COUNT // 2)}
 
 
+def draw_slow_machines(seed):
+    """The rates and the compute times of 40 virtual machines, of which 7 are slow (journal/2111)."""
+    generator, slow = random.Random(seed), draw_members(seed, 7)
+    return {
+        "link_mbit": {index: 300 if index in slow else 600 for index in range(SERVER_COUNT)},
+        "compute_seconds": {
+            index: generator.uniform(*((0.2, 0.45) if index in slow else (0.1, 0.18)))
+            for index in range(SERVER_COUNT)
+        },
+        "table_seconds": 0.6,
+    }
+
+
 def list_cases(seed):
     case, faulty = partial(Case, seed=seed), draw_members(seed, 13)
     masked = partial(case, aggregator_count=SERVER_COUNT, is_masked=True)
@@ -199,6 +219,7 @@ def list_cases(seed):
         "all aggregate": case(aggregator_count=SERVER_COUNT),
         "masked": masked(),
         "masked, 300 Mbit/s": masked(link_mbit=dict.fromkeys(range(SERVER_COUNT), 300)),
+        "masked, slow machines": masked(**draw_slow_machines(seed)),
         "masked, region paused": masked(reply_delays=dict.fromkeys(range(2, SERVER_COUNT, 6), 1000)),
         "0.1% loss": case(loss_probability=0.001),
         "13 dead": case(dead_members=faulty),

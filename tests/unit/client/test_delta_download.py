@@ -1,13 +1,13 @@
 """The download of a model delta beside its hash table, in virtual time."""
 
 import asyncio
-from collections import Counter
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fedvault.adapters.payload import PayloadLayout
+from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Code
 from fedvault.formats.spec import AdapterSpec, TensorSpec
 from fedvault.remote.model_deltas import DeltaDownload
@@ -24,14 +24,17 @@ from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 # The last slice ends within a row.
 SLICE_ELEMENTS, SLICE_COUNT, ELEMENT_COUNT = 32768, 10, 10 * 32768 - 1000
-STEP, REPLY_SECONDS = 2.0**-10, 0.05
+STEP, REPLY_SECONDS, SLOW_SECONDS = 2.0**-10, 0.05, 3.0
 
 
-def run_download(computed_seconds, table_seconds, liar_indexes=()):
-    """Return the seconds, and the number of requests that are no probes. Liars send another model's delta."""
+def run_download(computed_seconds, table_seconds, liar_indexes=(), slow_indexes=(), dead_indexes=()):
+    """Return the seconds, and the time and the member's index of each request that is no probe.
+
+    Liars send another model's delta. Slow machines compute for SLOW_SECONDS more.
+    """
     spec = AdapterSpec("float32", (TensorSpec("layer.lora_A.weight", (4, ELEMENT_COUNT // 4)),), "{}")
     genesis = replace(create_genesis(10, aggregator_count=10, privacy="masked"), spec=spec)
-    layout, generator, counts = PayloadLayout(spec), np.random.default_rng(0), Counter()
+    layout, generator, reads = PayloadLayout(spec), np.random.default_rng(0), []
     parent, expected = layout.create_buffer(), layout.create_buffer()
     codes = generator.integers(-30000, 30000, ELEMENT_COUNT).astype("<i2")
     layout.get_elements(parent)[:] = generator.uniform(-1, 1, ELEMENT_COUNT)
@@ -39,15 +42,19 @@ def run_download(computed_seconds, table_seconds, liar_indexes=()):
     header, consortium_id = BlobHeader(1, MODEL_MEMBER, genesis.model_shape, Code(2, 1)), bytes(32)
     cipher = BlobCipher(consortium_id, header, bytes(32))
     table = verify_table(consortium_id, *encode_blob(consortium_id, header, expected)[:2])
-    liars = {genesis.config.members[index].aggregator.endpoint for index in liar_indexes}
+    indexes = {member.aggregator.endpoint: index for index, member in enumerate(genesis.config.members)}
 
     class Pool(UnmeasuredPool):
         async def call(self, endpoint, request, response_type, *, into=None, **options):
-            counts[request.is_probe] += 1
-            await asyncio.sleep(max(0, computed_seconds - read_loop_time()) + REPLY_SECONDS)
+            if (index := indexes[endpoint]) in dead_indexes:
+                raise UnavailableError("the connection is refused")
+            if not request.is_probe:
+                reads.append((read_loop_time(), index))
+            ready_time = computed_seconds + SLOW_SECONDS * (index in slow_indexes)
+            await asyncio.sleep(max(0, ready_time - read_loop_time()) + REPLY_SECONDS)
             if not request.is_probe:
                 values = codes[request.slice_index * SLICE_ELEMENTS :][:SLICE_ELEMENTS]
-                steps = np.full(-(-len(values) // 256), STEP * (1 + (endpoint in liars)), "<f4")
+                steps = np.full(-(-len(values) // 256), STEP * (1 + (index in liar_indexes)), "<f4")
                 into[:] = cipher.encrypt_delta(request.slice_index, steps.tobytes() + values.tobytes())
 
     async def fetch_table():
@@ -60,18 +67,29 @@ def run_download(computed_seconds, table_seconds, liar_indexes=()):
         download.run(transfers, routes, "member-00", fetch_table, is_computed=False)
     )
     assert payload == expected
-    return seconds, counts[False]
+    return seconds, reads
 
 
 @pytest.mark.parametrize("computed_seconds", [0, 10])
 def test_deltas_arrive_before_the_table_and_no_wait_causes_a_duplicate(computed_seconds):
     table_seconds = computed_seconds + 5
-    assert run_download(computed_seconds, table_seconds) == (pytest.approx(table_seconds), SLICE_COUNT)
+    seconds, reads = run_download(computed_seconds, table_seconds)
+    assert (seconds, len(reads)) == (pytest.approx(table_seconds), SLICE_COUNT)
+
+
+def test_reads_avoid_the_machines_that_still_compute():
+    seconds, reads = run_download(0, 1, slow_indexes=(3, 6, 9))
+    assert seconds == pytest.approx(1) and {index for _, index in reads}.isdisjoint((3, 6, 9))
+
+
+@pytest.mark.parametrize("options", [{"slow_indexes": (0, 3, 6)}, {"dead_indexes": (1, 3, 5, 7, 9)}], ids=str)
+def test_reads_wait_neither_for_the_own_aggregator_nor_for_dead_ones(options):
+    assert run_download(0, 5, **options)[1][0][0] == pytest.approx(REPLY_SECONDS, abs=0.01)
 
 
 @pytest.mark.parametrize("table_seconds", [0, 5])
 def test_wrong_deltas_are_replaced(table_seconds):
-    assert run_download(0, table_seconds, liar_indexes=(0, 1))[1] > SLICE_COUNT
+    assert len(run_download(0, table_seconds, liar_indexes=(0, 1))[1]) > SLICE_COUNT
 
 
 @pytest.mark.parametrize("table_seconds", [0, 5])
