@@ -1,8 +1,14 @@
 """Proposals and key rotations of masked tasks, through the CLI of a running cluster."""
 
-import pytest
+import shutil
+import subprocess
+import sys
+from contextlib import ExitStack
 
-from fedvault.formats.governance import InvestigationQuery
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
 from tests.cluster.governance_support import (
     approve_proposal,
     complete_key_rotation,
@@ -11,6 +17,7 @@ from tests.cluster.governance_support import (
     read_head,
 )
 from tests.cluster.harness import SMALL_MODEL, TIMEOUT, copy_home, run_cli
+from tests.cluster.runbooks import open_runbook
 from tests.support.masked_rounds import MASKED, MaskedRound
 
 PROPOSER = "member-00"
@@ -31,34 +38,64 @@ def propose_changes(cluster, *options, expected_status=0):
     return run_cli(*arguments, "--home", cluster.get_home(PROPOSER), expected_status=expected_status)
 
 
-def test_proposal_admits_an_inspector_and_masks_the_task_from_its_next_round(cluster, tmp_path):
-    assert (
-        'privacy = "plaintext"' in propose_changes(cluster, "--privacy", "masked", expected_status=2).stderr
+def prepare_inspector(stack, cluster, runbook, name, port):
+    """Create a neutral inspector as the runbook says. Return its public file, and its server's starter."""
+    home = cluster.get_inspector_home(name)
+    replacements = {"~/notary": home, "notary": name, "HOST": "127.0.0.1", "PORT": port}
+    run_cli(*runbook.get_arguments("found inspector", replacements))
+    shutil.copy(cluster.genesis_path, home)
+    arguments = runbook.get_arguments(
+        "serve inspector", replacements | {"DIR": cluster.directory / "data" / name}
     )
-    options = ("--add", create_inspector(cluster, "notary"), "--privacy", "masked")
-    result = propose_changes(cluster, *options, "--set", "initial_bound", "0.75")
-    assert "Readers of later updates: no single organization." in result.stdout
-    approve_proposal(cluster, cluster.run_cli("governance", "list")[0])
-    assert start_new_processes(cluster) == ["notary"]
+
+    def start_server():
+        server = stack.enter_context(subprocess.Popen([sys.executable, "-m", "fedvault", *arguments]))
+        stack.callback(server.kill)
+
+    return home / "public.json", start_server
+
+
+def test_proposal_admits_inspectors_and_masks_the_task_from_its_next_round(cluster, tmp_path):
+    result = propose_changes(cluster, "--privacy", "masked", expected_status=2)
+    assert 'privacy = "plaintext"' in result.stderr
+    with ExitStack() as stack, open_runbook(cluster, "Masking a task", home=PROPOSER) as runbook:
+        inspectors = {
+            f"{name}.json": prepare_inspector(stack, cluster, runbook, name, port)
+            for name, port in zip(("notary", "registry", "university"), cluster.spare_ports, strict=False)
+        }
+        status = runbook.run("governance propose", {name: path for name, (path, _) in inspectors.items()})
+        result = run_cli("governance", "show", status["number"], "--home", cluster.get_home(PROPOSER))
+        assert "Readers of later updates: no single organization." in result.stdout
+        approve_proposal(cluster, status)
+        for _, start_server in inspectors.values():
+            start_server()
+        execute_proposal(cluster, "--set", "initial_bound", "0.75")
+        assert cluster.run_round().manifest.privacy == "plaintext"
+        check_masked_round(cluster)
+
     status = cluster.run_cli("governance", "status", home="notary")
     values = [status["parameters"][name] for name in ("privacy", "initial_bound", "replayer")]
     assert values == ["masked", 0.75, "auditor-0"] and status["update_readers"] == []
-    result = run_cli(
-        "model", "get", "--home", cluster.get_home("notary"), "--output", tmp_path, expected_status=2
-    )
-    assert "is an inspector, which has no decryption key" in result.stderr
-    assert "already masked" in propose_changes(cluster, "--privacy", "masked", expected_status=2).stderr
-    assert cluster.run_round().manifest.privacy == "plaintext"
-    check_masked_round(cluster)
+    arguments = ("model", "get", "--home", cluster.get_home("notary"), "--output", tmp_path)
+    assert "is an inspector, which has no decryption key" in run_cli(*arguments, expected_status=2).stderr
+    for privacy, message in (("masked", "already masked"), ("plaintext", "never becomes plaintext")):
+        assert message in propose_changes(cluster, "--privacy", privacy, expected_status=2).stderr
 
-    result = propose_changes(cluster, "--privacy", "plaintext", expected_status=2)
-    assert "never becomes plaintext" in result.stderr
-    execute_proposal(cluster, "--investigate", 2, "member-03", "auditor-0")
-    auditor = cluster.get_client()
-    query = auditor.session.ledger.run_query(
-        InvestigationQuery(2, "member-03"), list[str], read_head(cluster)
-    )
-    assert auditor.run(query, TIMEOUT) == ["auditor-0"]
+
+def test_auditor_opens_an_update_only_after_its_investigation(create_cluster, tmp_path):
+    cluster, path = create_cluster(aggregation=MASKED), tmp_path / "opened.safetensors"
+    masked_round = MaskedRound(cluster)
+    masked_round.submit_others()
+    masked_round.check_model()
+    replacements = {"ROUND": 1, "MEMBER": "member-03", "AUDITOR": "auditor-0", "FILE": path}
+    with open_runbook(cluster, "Investigating a masked update", replacements) as runbook:
+        status = runbook.run("governance propose", home=PROPOSER)
+        runbook.run("update open", expected_status=3)
+        approve_proposal(cluster, status)
+        runbook.run("update open")
+        runbook.run("update open", {"MEMBER": "member-02"}, expected_status=3)
+    own = cluster.get_client("member-03").open_update(1, timeout=TIMEOUT).tensors
+    np.testing.assert_equal(load_file(path), dict(own))
 
 
 def test_new_task_is_masked_like_default_unless_the_proposal_says_plaintext(create_cluster):
@@ -123,7 +160,9 @@ def test_inspector_returns_from_a_backup_or_is_replaced(create_cluster, tmp_path
         "auditor-0 can read every masked update"
         in propose_changes(cluster, *options, expected_status=2).stderr
     )
-    execute_proposal(cluster, *options, "--accept-risks")
+    replacements = {"NAME": name, "successor.json": [options[-1], "--accept-risks"]}
+    with open_runbook(cluster, "Replacing an inspector", replacements, PROPOSER) as runbook:
+        approve_proposal(cluster, runbook.run("governance propose"))
     assert start_new_processes(cluster) == ["auditor-0-inspector"]
     assert read_head(cluster).state.round.number == 3
     assert cluster.run_cli("governance", "status")["update_readers"] == ["auditor-0"]

@@ -17,10 +17,10 @@ from fedvault.formats.genesis import Genesis, GenesisFile
 from fedvault.formats.governance import InspectorAccess
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.founding.ceremony import check_approvals
-from fedvault.governance.descriptions import describe_update_readers
 from fedvault.governance.key_history import find_history_gaps, list_unverified_auditors
 from fedvault.home.directory import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, read_json_file
 from fedvault.ledger import risks
+from fedvault.ledger.descriptions import describe_update_readers
 from fedvault.ledger.governance_changes import get_organization, map_registered_keys
 from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.monitor.acknowledgement import write_acknowledgement

@@ -9,10 +9,8 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.config import GROUPS, Config
 from fedvault.formats.governance import Change
 from fedvault.governance.plan_drafts import PRIVACY_NAMES
-from fedvault.ledger.descriptions import flatten_parameters
-from fedvault.ledger.former_readers import list_reading_members
+from fedvault.ledger.descriptions import flatten_parameters, list_update_readers
 from fedvault.ledger.governance_changes import apply_changes
-from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.remote.ledger_client import Head
 
 
@@ -21,13 +19,6 @@ def get_parameters(config: Config) -> dict[str, Any]:
     values["min_weight_share"] = config.rounds.min_weight_share
     values |= {name: value for name in PRIVACY_NAMES if (value := getattr(config.rounds, name)) is not None}
     return values | {f"plan.{name}": value for name, value in config.task.plan}
-
-
-def list_update_readers(config: Config) -> list[str]:
-    """Return the organizations that can read each update of the task's next round without any help."""
-    if config.is_masked:
-        return [name for name in map_reading_inspectors(config) if name in config.active_inspectors]
-    return [*sorted(list_reading_members(config)), *(a.name for a in config.auditors if a.state == "active")]
 
 
 def map_changed_readers(config: Config, changes: Sequence[Change]) -> dict[str, list[str]]:
@@ -40,17 +31,6 @@ def map_changed_readers(config: Config, changes: Sequence[Change]) -> dict[str, 
         {task.task.name: list_update_readers(task) for task in item.list_tasks()} for item in (config, result)
     )
     return {task: names for task, names in after.items() if names != before.get(task)}
-
-
-def describe_update_readers(config: Config) -> str:
-    if config.is_masked:
-        names = ", ".join(list_update_readers(config)) or "no single organization"
-        return f"{names}; an inspector could also collude with a trainer, aggregator or auditor"
-    if config.update_readers == "members":
-        return "the aggregators and auditors, and every trainer"
-    if config.members_aggregate:
-        return "the auditors, and every present and future trainer that runs servers, as an aggregator"
-    return "the aggregators and auditors"
 
 
 def describe_inspectors(config: Config) -> list[dict[str, object]]:

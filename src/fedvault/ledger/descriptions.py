@@ -8,10 +8,12 @@ from msgspec.structs import asdict, replace
 
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import Blob
-from fedvault.formats.config import Member, RoundParameters, TaskConfig, TaskParticipant
+from fedvault.formats.config import Config, Member, RoundParameters, TaskConfig, TaskParticipant
 from fedvault.formats.plans import format_plan
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
+from fedvault.ledger.former_readers import list_reading_members
 from fedvault.ledger.governance_changes import Organization, get_endpoints, get_public_keys
+from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.ledger.risks import describe_risk
 
 _STATE_VERBS = {
@@ -29,6 +31,24 @@ def flatten_parameters(values: dict[str, Any]) -> dict[str, Any]:
     selected = {name: values[name] for name in formats.SetParameters.__struct_fields__}
     code = selected.pop("code")
     return selected | ({"data_shards": code.data_shards, "parity_shards": code.parity_shards} if code else {})
+
+
+def list_update_readers(config: Config) -> list[str]:
+    """Return the organizations that can read each update of the task's next round without any help."""
+    if config.is_masked:
+        return [name for name in map_reading_inspectors(config) if name in config.active_inspectors]
+    return [*sorted(list_reading_members(config)), *(a.name for a in config.auditors if a.state == "active")]
+
+
+def describe_update_readers(config: Config) -> str:
+    if config.is_masked:
+        names = ", ".join(list_update_readers(config)) or "no single organization"
+        return f"{names}; an inspector could also collude with a trainer, aggregator or auditor"
+    if config.update_readers == "members":
+        return "the aggregators and auditors, and every trainer"
+    if config.members_aggregate:
+        return "the auditors, and every present and future trainer that runs servers, as an aggregator"
+    return "the aggregators and auditors"
 
 
 def _describe_keys(organization: Organization) -> Iterator[str]:

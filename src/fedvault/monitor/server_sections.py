@@ -7,7 +7,7 @@ from rich.filesize import decimal
 
 from fedvault.client.results import Evidence
 from fedvault.formats.round_ids import describe_task
-from fedvault.governance.descriptions import describe_update_readers
+from fedvault.ledger.descriptions import describe_update_readers
 from fedvault.ledger.heads import Head
 from fedvault.monitor.change_detectors import describe_evidence
 from fedvault.monitor.elements import (

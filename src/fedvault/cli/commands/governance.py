@@ -305,7 +305,8 @@ def list_open_proposals(home: Path, timeout: float) -> None:
 @round_options()
 def show_status(home: Path, timeout: float) -> None:
     """Show the organizations, who can read updates, and the parameters and group keys in force."""
-    from fedvault.governance.descriptions import describe_consortium, describe_update_readers
+    from fedvault.governance.descriptions import describe_consortium
+    from fedvault.ledger.descriptions import describe_update_readers
 
     head = run_operation(home, timeout, lambda session: session.ledger.read_barrier())
     value = describe_consortium(head)
