@@ -32,7 +32,7 @@ from fedvault.coordination.board import ReportBoard
 from fedvault.coordination.inputs import InputTable
 from fedvault.coordination.outbox import Outbox
 from fedvault.coordination.previews import PreviewStore
-from fedvault.coordination.standbys import StandbyPolicy
+from fedvault.coordination.standbys import StandbyPolicy, is_catching_up
 from fedvault.coordination.sums import RunningSum
 from fedvault.coordination.timers import Timers
 from fedvault.coordination.unmasking import Unmasking
@@ -282,13 +282,16 @@ class Coordinator:
         tally = self.board.get_tally(partition)
         if partition.slices in self._overdue:
             return tally.model.proof is None
+        if is_catching_up(self.view, self.inputs, partition) and not tally.model.rows:
+            return True
         return not (self.view.state.decision and tally.model.rows) and tally.measurements.proof is None
 
     def _list_read_jobs(self, pending: list[Partition], timers: Timers) -> Iterator[jobs.Job]:
         yield from map(jobs.LocateInput, self.inputs.list_unlocated())
         urgent = self._overdue | self._stalled
         demands = (
-            self._standbys.create_demand(self.view, item, item.slices in urgent, timers) for item in pending
+            self._standbys.create_demand(self.view, self.inputs, item, item.slices in urgent, timers)
+            for item in pending
         )
         yield from self.inputs.select_reads([item for item in demands if item], timers)
 
@@ -297,7 +300,7 @@ class Coordinator:
         view = self.view
         if view.state.decision or not self.inputs.get_partition(partition.slices).unprojected:
             return False
-        demand = self._standbys.create_demand(view, partition, False, timers)
+        demand = self._standbys.create_demand(view, self.inputs, partition, False, timers)
         if demand and not demand.standby_rank:
             return True
         if not view.is_final:
@@ -322,7 +325,11 @@ class Coordinator:
         return jobs.ComputePartition(slices, self._decision_digest, decision, statements, self.seeds)
 
     def _select_compute_job(self, partition: Partition) -> jobs.ComputePartition | None:
-        """Return the job if this machine is to attest the partition, and has every valid input."""
+        """Return the job if this machine is to attest the partition, and has every valid input.
+
+        A masked round is computed only after its decision. So one more machine computes it, and the slowest
+        delays nobody.
+        """
         view, decision, slices = self.view, self._decision, partition.slices
         if decision is None or not self._has_model or (self._decision_digest, slices) in self._rows:
             return None
@@ -334,7 +341,7 @@ class Coordinator:
         )
         if (
             view.members
-            and tally.measurements.count_attesters(predecessors) >= view.threshold
+            and tally.measurements.count_attesters(predecessors) >= view.threshold + view.is_masked
             and slices not in self._stalled
             and (slices not in self._overdue or tally.model.proof)
         ):
@@ -377,7 +384,8 @@ class Coordinator:
         view = self.view
         if view.is_final and self._awaits_seeds:
             yield jobs.FetchSeeds()
-        for partition in view.own_partitions:
+        # The workers take their jobs in order, so the active partitions come first.
+        for partition in view.ranked_partitions if view.is_masked else view.own_partitions:
             if self._decision and not self._awaits_seeds:
                 yield self._select_compute_job(partition)
             elif view.round_config.rule != "trimmed_mean":

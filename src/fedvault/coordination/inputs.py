@@ -38,10 +38,14 @@ DECIDED_INPUT_SECONDS = 300.0
 
 
 class Demand(NamedTuple):
-    """A partition whose measurements are still needed. `standby_rank` is None on an active machine."""
+    """A partition whose measurements are still needed. `standby_rank` is None on an active machine.
+
+    With `is_paused`, the running reads continue, and no first read starts.
+    """
 
     slices: range
     standby_rank: int | None
+    is_paused: bool = False
 
 
 # The member, the slices, and whether the sources are peers.
@@ -319,7 +323,9 @@ class InputTable:
         The partitions of one update start together, so that they can share requests.
         """
         queues = {}
-        for slices, rank in demands:
+        for slices, rank, is_paused in demands:
+            if is_paused:
+                continue
             partition = self.get_partition(slices)
             if priority == (CERTIFIED_PRIORITY if rank is None else FIRST_STANDBY_PRIORITY + rank):
                 queues[slices] = partition.certified_queue

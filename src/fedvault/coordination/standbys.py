@@ -3,6 +3,9 @@
 A standby reads whenever its link has room, so a decided input that the store loses has more copies. A slow
 machine waits for the others until a timeout. Reports of progress only move work to another machine: after
 that timeout, every machine reads whatever lacks a proof.
+
+In a masked round, the standbys' reads would be two fifths of all. So until that timeout only the first
+standby reads, and only while the machine keeps up with the inputs (journal/2093).
 """
 
 import math
@@ -23,6 +26,15 @@ STEP_COUNT = 20
 # A comparison ends GRACE_SECONDS after the threshold of other organizations has gained WINDOW_STEP_COUNT
 # steps. A machine is slow if it is behind them, and they have gained SLOW_FACTOR times as much.
 WINDOW_STEP_COUNT, GRACE_SECONDS, SLOW_FACTOR = 4, 2.0, 4
+# Once a masked round's inputs are final, the first standby reads the rest if it lacks at most this fraction.
+MAX_BACKLOG_FRACTION = 0.25
+
+
+def is_catching_up(view: RoundView, inputs: InputTable, partition: Partition) -> bool:
+    """Return whether this machine is the first standby of a masked round, and has nearly every input."""
+    missing_count = len(inputs.get_partition(partition.slices).missing)
+    is_first = view.is_masked and view.get_standby_rank(partition) == 0
+    return is_first and missing_count <= max(1, MAX_BACKLOG_FRACTION * len(view.members))
 
 
 def _compute_reference(view: RoundView, values: Mapping[Machine, int], machine: Machine) -> int:
@@ -119,7 +131,7 @@ class StandbyPolicy:
             self._detect_timeout(view, inputs, pending, timers)
 
     def create_demand(
-        self, view: RoundView, partition: Partition, is_urgent: bool, timers: Timers
+        self, view: RoundView, inputs: InputTable, partition: Partition, is_urgent: bool, timers: Timers
     ) -> Demand | None:
         """With `is_urgent`, the machine reads all of the partition now.
 
@@ -140,10 +152,12 @@ class StandbyPolicy:
             return Demand(partition.slices, None)
         # A standby that replaces a machine precedes all others.
         rank = max(rank + 1, 0)
-        if (
-            rank
-            and view.machine in self._slow_machines
-            and not (is_urgent or (has_reports and self.is_timed_out))
-        ):
+        if not rank or is_urgent or (has_reports and self.is_timed_out):
+            return Demand(partition.slices, rank)
+        if view.machine in self._slow_machines or (view.is_masked and rank > 1):
             return None
-        return Demand(partition.slices, rank)
+        if view.is_final:
+            is_behind = not is_catching_up(view, inputs, partition)
+        else:
+            is_behind = any(inputs.get_partition(item.slices).missing for item in view.active_partitions)
+        return Demand(partition.slices, rank, view.is_masked and is_behind)

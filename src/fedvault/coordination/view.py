@@ -74,6 +74,11 @@ class RoundView:
         return [item for item in self.own_partitions if self.machine in item.committee[: self.threshold]]
 
     @cached_property
+    def ranked_partitions(self) -> list[Partition]:
+        """The own partitions, the active ones first."""
+        return sorted(self.own_partitions, key=lambda item: item.committee.index(self.machine))
+
+    @cached_property
     def neighbors(self) -> set[Machine]:
         """The machines of the own partitions, this one included."""
         return {machine for partition in self.own_partitions for machine in partition.committee}

@@ -14,8 +14,8 @@ from fedvault.runtime.tasks import open_task_group
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.slice_store import MemoryBudget
 from fedvault.services.aggregator.task_service import TaskService
-from fedvault.services.aggregator.worker_reads import WorkerState
-from fedvault.services.aggregator.workspace import Workspace
+from fedvault.services.aggregator.worker_reads import ReadingWorkspace, WorkerState
+from fedvault.services.aggregator.workspace import MaskedFormula, Workspace
 from fedvault.transfers.link_limit import TrafficClass
 from fedvault.transfers.scheduler import UPLOAD
 from tests.simulation.rounds.masked.surroundings import MemoryLedgerClient, MemoryPool
@@ -43,6 +43,11 @@ class LocalWorker:
     def submit_call(self, function, *arguments):
         if Workspace.project_update in arguments:
             self._counters["projected slices"] += len(arguments[2])
+        self._counters["computed slices"] += Workspace.compute_slice in arguments and isinstance(
+            arguments[-1], MaskedFormula
+        )
+        if ReadingWorkspace.read_slices in arguments and arguments[4].update:
+            self._counters["read slices"] += len(arguments[2])
         try:
             result = function(self._state, *arguments)
         except Exception as error:

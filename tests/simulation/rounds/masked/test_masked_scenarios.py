@@ -66,9 +66,10 @@ def test_round_fails_after_the_timeout_if_seeds_are_missing(scenario):
     run_scenario(scenario)
 
 
-def test_only_three_machines_project_a_slice_and_the_final_reports_are_short():
+def test_three_machines_project_a_slice_four_read_and_compute_it_and_the_final_reports_are_short():
     simulation = Simulation(Scenario(16, 1, 1, trainers={0: "absent"}, max_delay_seconds=0.01), 0).run()
     assert simulation.counters["projected slices"] == 3 * 15
+    assert (simulation.counters["read slices"], simulation.counters["computed slices"]) == (4 * 15, 4)
     assert max(simulation.final_report_sizes) < 8 * 1024
 
 
