@@ -142,6 +142,8 @@ def test_replay_detects_lying_committee(cluster, tmp_path, forgery):
         current.submit_updates()
         current.close()
         model = current.auditor.wait_for_model(current.number, TIMEOUT)
+    kinds = [item.kind for item in current.auditor.list_records() if item.round_number == current.number]
+    assert [item.member for item in model.manifest.excluded] == [VICTIM] * (forgery == "measurement"), kinds
     result = watch_round(cluster, current.number, expected_status=1)
     assert (result["auditor"], result["result"]) == (REPLAYER, "disputed")
     if forgery == "measurement":
