@@ -1,13 +1,12 @@
 """Replays, exports and the continuous audit of masked rounds, and who may read a masked update."""
 
 import pytest
-from msgspec.structs import replace
 
 from fedvault import RefusedError
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.audit.online.watch import Finding, sign_result
 from fedvault.formats import requests
-from fedvault.services.aggregator.input_reader import InputReader
+from fedvault.services.aggregator.round_workers import RoundWorkers
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until, write_sliced_layout
 from tests.cluster.task_support import create_task
@@ -31,13 +30,13 @@ REPLAYER, VICTIM = "member-01", "member-06"
 def forge_projection(member):
     """A behavior of a faulty aggregator: report another projection of its slices of that member's update."""
 
-    @wrap_method(InputReader, "measure_input")
-    async def measure_input(original, reader, job, view):
-        measurement = await original(reader, job, view)
-        if job.statement.member != member:
-            return measurement
+    @wrap_method(RoundWorkers, "project_update")
+    async def project_update(original, workers, indexes, update, challenge):
+        projections = await original(workers, indexes, update, challenge)
+        if update[0] != member:
+            return projections
         record_fault()
-        return replace(measurement, projection=measurement.projection[::-1])
+        return {index: projection[::-1] for index, projection in projections.items()}
 
 
 @pytest.fixture(scope="module")
@@ -142,8 +141,7 @@ def test_replay_detects_lying_committee(cluster, tmp_path, forgery):
         current.submit_updates()
         current.close()
         model = current.auditor.wait_for_model(current.number, TIMEOUT)
-    kinds = [item.kind for item in current.auditor.list_records() if item.round_number == current.number]
-    assert [item.member for item in model.manifest.excluded] == [VICTIM] * (forgery == "measurement"), kinds
+    assert [item.member for item in model.manifest.excluded] == [VICTIM] * (forgery == "measurement")
     result = watch_round(cluster, current.number, expected_status=1)
     assert (result["auditor"], result["result"]) == (REPLAYER, "disputed")
     if forgery == "measurement":
