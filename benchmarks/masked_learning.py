@@ -46,12 +46,12 @@ def train_round(trainers, scenario, parent, round_number, round_count, outlier_f
     return updates
 
 
-def compute_reference_losses(scenario, seed, round_count, rule=None, outlier_factor=1):
+def compute_reference_losses(scenario, seed, round_count, rule=None, outlier_factor=1, last_round=None):
     """Return the loss of each model from model 0 on, under a plaintext `rule`, or else under FedAvg."""
     trainers = Trainers(scenario, seed)
     model = trainers.get_weights()
     losses = [trainers.compute_held_out_loss(model)]
-    for round_number in range(1, round_count + 1):
+    for round_number in range(1, (last_round or round_count) + 1):
         updates = train_round(trainers, scenario, model, round_number, round_count, outlier_factor)
         if rule:
             model = aggregate_updates(rule, model, updates, scenario.sizes, scenario.sizes)[0]

@@ -21,6 +21,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2030 One approvals rule](2030-one-approvals-rule.md) | A proposal that adds a grant to a task, or changes its trainers, needs two thirds of its participants. | Holds |
 | [2050 An inspector expands in processes](2050-an-inspector-expands-in-processes.md) | Worker processes take the oldest update's jobs first. Threads were 8 times slower. | Holds |
 | [2051 What an inspector stores](2051-what-an-inspector-stores.md) | One append-only file for each round has its seeds, challenges and release. | Holds |
+| [2150 One rule for optimizers](2150-one-rule-for-optimizers.md) | Adam, AdamW and SGD keep their state, and any other optimizer is rebuilt or refused. Nothing searches the user's process. | Holds |
+| [2151 The base config, and other reports](2151-the-base-config-and-other-reports.md) | The spec pins the base model's `config.json`, and no transfer is cancelled before `timeout`. | Holds |
+| [2152 Masked learning](2152-masked-learning.md) | 40 unequal members end within 0.001% of FedAvg. A dominant member is clipped during a warm-up. | Holds |
 
 ## Ledger
 
@@ -237,7 +240,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [573 Exact checks in the integrations](573-exact-checks-in-the-integrations.md) | Tests for equality replace the thresholds, and Flower's second training run. | Revised by [592](592-second-reading-of-the-changed-tests.md) (an optimizer's copy) |
 | [114 Initializers of model 0](114-initializers-of-model-0.md) | Founding accepts only the initializers on an allow-list. | Holds |
 | [260 Momentum applied by the members](260-momentum-applied-by-members.md) | Members start from the model plus a share of its last change, and need 13 or 14 rounds for the loss of 24. | Revised by [571](571-optimizer-state-after-a-rollback.md) (a lost model) |
-| [571 Optimizer state after a rollback](571-optimizer-state-after-a-rollback.md) | The integrations clear the optimizer's state after a rollback or a revocation. | Holds |
+| [571 Optimizer state after a rollback](571-optimizer-state-after-a-rollback.md) | The integrations clear the optimizer's state after a rollback or a revocation. | Revised by [2150](2150-one-rule-for-optimizers.md) |
 | [261 Following a plan](261-following-a-plan.md) | The callback sets the Trainer's length at its construction, and submits when the validators' time runs out. | Revised by [572](572-schedule-from-the-plan.md) (length and schedule) |
 | [572 Schedule from the plan](572-schedule-from-the-plan.md) | The Trainer's loop is unbounded, and each round sets the length and the schedule from the plan. | Holds |
 | [262 Pinning the base model](262-pinning-the-base-model.md) | The spec has a digest of the checkpoint's tensors, and the callback compares the live weights with them. | Holds |
@@ -557,8 +560,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [968](968-refusals-and-delays-that-stay-open.md) | Refusals and delays of rounds that stay open | Holds |
 | [990](990-changed-quantized-base.md) | A quantized base that was changed in memory | Holds |
 | [991](991-merge-into-a-16-bit-pissa-base.md) | A small adapter merged into a 16-bit PiSSA or OLoRA base | Holds |
-| [992](992-hooks-that-restore-weights.md) | Hooks and callbacks that gradually restored earlier weights | Holds |
-| [993](993-mapping-with-another-alpha.md) | A mapping that was trained with another `lora_alpha` | Holds |
+| [992](992-hooks-that-restore-weights.md) | Hooks and callbacks that gradually restored earlier weights | Revised by [2150](2150-one-rule-for-optimizers.md) |
+| [993](993-mapping-with-another-alpha.md) | A mapping that was trained with another `lora_alpha` | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [994](994-base-rows-after-the-sixteenth.md) | A base that differed only after a tensor's 16th row | Holds |
 | [995](995-flower-client-that-trains-its-base.md) | A Flower client that also trained base weights | Holds |
 | [996](996-base-digest-after-a-fork.md) | A forked child hung in the base model's digest | Holds |
@@ -574,7 +577,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1006](1006-untrained-16-bit-adapter.md) | A 16-bit task saved an untrained adapter | Holds |
 | [1007](1007-closed-standard-streams.md) | False exit statuses with closed standard streams | Holds |
 | [1008](1008-kasa-in-model-0.md) | A task with KaSA refused every correct model | Holds |
-| [1009](1009-slow-weights-in-a-flower-client.md) | A Flower client kept an earlier round's slow weights | Holds |
+| [1009](1009-slow-weights-in-a-flower-client.md) | A Flower client kept an earlier round's slow weights | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1020](1020-contradictions-between-the-documents.md) | 28 contradictions between the documents | Holds |
 | [1021](1021-memory-limits-of-release-0-2.md) | The memory limits of release 0.2 | Holds |
 | [1022](1022-suspended-trainers-that-aggregate.md) | Suspended trainers that aggregate could not be reinstated | Holds |
@@ -604,7 +607,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1080](1080-quantized-conv1d.md) | An unchanged GPT-2 base in 4 or 8 bits was refused | Holds |
 | [1081](1081-parent-trained-in-place.md) | A 16-bit update that was trained in place was refused as untrained | Holds |
 | [1082](1082-near-copies-at-a-retry.md) | One home still saved near copies in two tasks | Holds |
-| [1083](1083-hooks-of-two-threads.md) | Two Flower clients in one process slowed down, and then crashed | Holds |
+| [1083](1083-hooks-of-two-threads.md) | Two Flower clients in one process slowed down, and then crashed | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1084](1084-registries-of-bitsandbytes.md) | A process's second Trainer with 8-bit Adam was refused | Holds |
 | [1085](1085-help-into-a-closed-pipe.md) | `--help` and `--version` exited with 1 into a closed pipe | Holds |
 | [1086](1086-cost-of-the-base-check.md) | The cost of comparing every base weight | Holds |
@@ -628,7 +631,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1221](1221-unwritten-access-lines.md) | A lost log or a kill lost lines of the access log | Holds |
 | [1260](1260-credit-for-repair.md) | Repair under endless rounds, and restorations in small ones | Holds |
 | [1261](1261-early-loss-of-a-vote-log.md) | The generated seeds rarely lost a vote log before the first commit | Holds |
-| [1262](1262-copies-in-global-variables.md) | An optimizer's weights in a global variable, and an unchecked Flower client | Holds |
+| [1262](1262-copies-in-global-variables.md) | An optimizer's weights in a global variable, and an unchecked Flower client | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1263](1263-key-of-a-restored-model.md) | A later participant waited for the key of a restored model | Holds |
 | [1264](1264-verdicts-on-weaker-tests-and-refusals.md) | Three tests that stay weaker, and five refusals that stay open | Holds |
 | [1240](1240-lost-write-while-a-validator-runs.md) | A running validator did not notice a lost write | Holds |
@@ -649,7 +652,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1281](1281-oversized-layout-of-a-task.md) | A task's oversized layout was allocated before its refusal | Holds |
 | [1304](1304-a-reservation-during-a-key-rotation.md) | A submission was refused during its member's key rotation | Holds |
 | [1282](1282-earlier-reproductions-repeated.md) | The earlier reproductions, repeated | Holds |
-| [1320](1320-copies-of-the-weights-in-wrappers.md) | Copies of the weights in optimizer wrappers | Holds |
+| [1320](1320-copies-of-the-weights-in-wrappers.md) | Copies of the weights in optimizer wrappers | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1321](1321-state-that-a-constructor-creates.md) | State that a constructor creates | Holds |
 | [1322](1322-a-plan-in-the-scripts-arguments.md) | A plan stayed in the script's arguments | Holds |
 | [1323](1323-the-radius-of-a-near-copy-with-momentum.md) | The radius of a near copy with momentum | Holds |
@@ -675,9 +678,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1412](1412-a-refused-near-copy-kept-its-reservation.md) | A refused near copy kept its reservation | Holds |
 | [1413](1413-participants-of-a-small-task-block-a-suspension.md) | The participants of a small task can block a suspension | Holds |
 | [1420](1420-flattened-copies-and-master-weights.md) | Flattened copies, master weights, and copies under other keys | Holds |
-| [1421](1421-optimizers-that-flower-crashed-or-slowed.md) | Optimizers that the Flower integration crashed or slowed | Holds |
+| [1421](1421-optimizers-that-flower-crashed-or-slowed.md) | Optimizers that the Flower integration crashed or slowed | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1422](1422-a-trainer-that-assigns-its-arguments.md) | A Trainer that assigns its arguments again | Holds |
-| [1424](1424-an-unchecked-client-after-a-missed-round.md) | An unchecked Flower client after a missed round | Holds |
+| [1424](1424-an-unchecked-client-after-a-missed-round.md) | An unchecked Flower client after a missed round | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1440](1440-spare-nodes-and-slow-links.md) | On slow aggregator links, every spare node pulled a shard | Holds |
 | [1441](1441-a-liar-certified-the-right-model.md) | A test's liar certified the right model too early | Holds |
 | [1450](1450-second-reading-after-1380.md) | A second reading of the tests after 1380 | Holds |
@@ -685,7 +688,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1425](1425-a-test-that-also-lost-the-parent.md) | A test that also lost the parent | Holds |
 | [1470](1470-keys-of-a-future-reader.md) | The validators replaced the keys of a future reader | Holds |
 | [1471](1471-lost-admin-key-in-a-task-of-two.md) | The runbook for a lost admin key needed that key in a task of two | Holds |
-| [1480](1480-the-second-flower-call-got-the-full-time.md) | The second Flower call got the full time | Holds |
+| [1480](1480-the-second-flower-call-got-the-full-time.md) | The second Flower call got the full time | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1481](1481-two-near-copies-refused-each-other.md) | Two near copies refused each other at every retry | Holds |
 | [1460](1460-an-unreachable-node-exhausted-its-budget.md) | An unreachable node exhausted its budget of state changes | Holds |
 | [1308](1308-tests-that-exceeded-the-task-limit.md) | A module's tests exceeded the limit of 16 tasks | Holds |
@@ -695,10 +698,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1562](1562-near-copy-without-the-previous-model.md) | Repeated training passed if the model of its momentum term was unreadable | Holds |
 | [1563](1563-pending-updates-of-release-0-2.md) | A damaged pending update of release 0.2 was certified | Holds |
 | [1564](1564-third-copy-replaces-a-registration.md) | A third copy of a home hides a registered upload | Holds |
-| [1540](1540-flower-training-without-a-torch-optimizer.md) | Flower training without a torch optimizer | Holds |
+| [1540](1540-flower-training-without-a-torch-optimizer.md) | Flower training without a torch optimizer | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1541](1541-master-weights-and-a-rescaled-result.md) | Master weights and a rescaled result | Holds |
-| [1542](1542-objects-that-gc-freeze-hid.md) | Objects that gc.freeze hid | Holds |
-| [1543](1543-no-time-for-a-second-flower-call.md) | No time for a second Flower call | Holds |
+| [1542](1542-objects-that-gc-freeze-hid.md) | Objects that gc.freeze hid | Superseded by [2150](2150-one-rule-for-optimizers.md) |
+| [1543](1543-no-time-for-a-second-flower-call.md) | No time for a second Flower call | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1544](1544-a-compiled-model-with-add-callback.md) | A compiled model with add_callback | Holds |
 | [1545](1545-masks-and-counters-of-a-constructor.md) | Masks and counters of a constructor | Holds |
 | [1565](1565-partial-row-refused-a-committed-block.md) | One member's valid block stopped every storage node | Holds |
@@ -719,10 +722,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1632](1632-close-votes-outlast-a-pause.md) | Close votes outlast a pause | Holds |
 | [1633](1633-evidence-under-a-21st-key.md) | Requests under a round's 21st submit key can escape evidence | Holds |
 | [1546](1546-a-resume-that-restored-no-adapter.md) | A resume that restored no adapter | Holds |
-| [1547](1547-a-teacher-that-ran-first.md) | A teacher that ran first | Holds |
+| [1547](1547-a-teacher-that-ran-first.md) | A teacher that ran first | Revised by [2150](2150-one-rule-for-optimizers.md) |
 | [1548](1548-callbacks-within-a-step.md) | Callbacks within a step | Holds |
 | [1549](1549-a-preempted-trainer.md) | A preempted Trainer | Holds |
-| [1550](1550-a-second-flower-call-without-a-step.md) | A second Flower call without a step | Holds |
+| [1550](1550-a-second-flower-call-without-a-step.md) | A second Flower call without a step | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1551](1551-a-base-weight-that-was-unfrozen-later.md) | A base weight that was unfrozen later | Holds |
 | [1560](1560-other-servers-prove-a-later-epoch.md) | A restored quorum saved an update, although reachable servers knew a later epoch | Holds |
 | [1610](1610-shards-of-lost-moves-stayed-in-the-trash.md) | Blobs were unreadable after a recovery had lost their shards' moves | Holds |
@@ -740,8 +743,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1603](1603-audit-watch-and-a-key-rotation.md) | `audit watch` exited during a rotation of its key | Holds |
 | [1670](1670-oversized-epoch-proofs.md) | Oversized epoch proofs delayed every submission | Holds |
 | [1671](1671-epoch-queries-took-the-tunnels.md) | The queries for a later epoch took the connections that a submission needs | Holds |
-| [1650](1650-a-second-flower-call-that-ran-no-model.md) | A second Flower call that ran no model | Holds |
-| [1651](1651-a-preempted-layer-wise-optimizer.md) | A preempted layer-wise optimizer | Holds |
+| [1650](1650-a-second-flower-call-that-ran-no-model.md) | A second Flower call that ran no model | Superseded by [2150](2150-one-rule-for-optimizers.md) |
+| [1651](1651-a-preempted-layer-wise-optimizer.md) | A preempted layer-wise optimizer | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1652](1652-parent-table-in-disjoint-committees.md) | The parent's hash table in disjoint committees | Holds |
 | [1653](1653-floating-point-errors-in-the-rounding-checks.md) | Floating-point errors in the rounding checks | Holds |
 | [1654](1654-a-16-bit-update-waits-for-its-parent.md) | A 16-bit update waits for its parent | Holds |

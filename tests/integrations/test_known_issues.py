@@ -5,6 +5,8 @@ import pytest
 pytest.importorskip("peft")
 
 
+from benchmarks.masked_learning import compute_reference_losses, run_masked_rounds
+from benchmarks.topic_classification import TEXT_DIRECTORY, Scenario
 from tests.integrations.trainers import create_compiled_trainer, save_compiled_checkpoint
 from tests.known_issues.support import KnownIssueError, known_issue
 
@@ -19,3 +21,14 @@ def test_trainer_of_a_compiled_model_resumes_with_add_callback(create_task, tmp_
         except ValueError as error:
             assert "checkpoint index" in str(error)
             raise KnownIssueError("the Trainer expects the checkpoint of a whole model") from error
+
+
+@known_issue
+@pytest.mark.skipif(not TEXT_DIRECTORY.is_dir(), reason="needs Debian's fortunes")
+def test_short_masked_run_with_a_dominant_member_reaches_the_loss_of_fedavg(tmp_path):
+    arguments = Scenario((400, 40, 8, 4)), 1, 4
+    expected = compute_reference_losses(*arguments)[-1]
+    manifests, losses = zip(*run_masked_rounds(*arguments, tmp_path), strict=True)
+    if losses[-1] > 1.002 * expected:
+        assert min(item.inputs[0].clip_factor for item in manifests) < 1
+        raise KnownIssueError("the largest member is clipped during the warm-up")
