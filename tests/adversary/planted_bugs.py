@@ -49,8 +49,8 @@ async def publish_pending_key(ledger, record, *arguments, submit_record=LedgerCl
     return await submit_record(ledger, record, *arguments)
 
 
-def open_round_with_due_keys(transition, parent, end_round=Transition.end_round):
-    end_round(transition, parent)
+def open_round_with_due_keys(transition, *arguments, end_round=Transition.end_round):
+    end_round(transition, *arguments)
     keys = tuple(replace(key, needs_rotation=False) for key in transition.round_config.group_keys)
     transition.put_round_config(replace(transition.round_config, group_keys=keys))
 

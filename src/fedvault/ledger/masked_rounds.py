@@ -20,9 +20,11 @@ from fedvault.formats.round_records import (
     ModelRecord,
     UpdateRecord,
 )
+from fedvault.formats.state import FingerprintEntry
 from fedvault.formats.thresholds import compute_majority
 from fedvault.ledger import authorization, decisions, rounds
-from fedvault.ledger.masked_rows import put_masking, read_maskings
+from fedvault.ledger.adapter_uses import find_use
+from fedvault.ledger.masked_rows import find_masked_round, put_masking, read_maskings
 from fedvault.ledger.task_changes import MAX_TASK_COUNT
 from fedvault.ledger.transition import Transition
 from fedvault.masking.decision import MEASURED_REASONS, decide_masked_round
@@ -59,10 +61,28 @@ def _check_approvals(transition: Transition, record: MaskedUpdateRecord) -> None
         transition.check_signature([key], Tag.INSPECTION, claim, item.signature)
 
 
+def _check_never_plaintext(transition: Transition, member: str, earlier: FingerprintEntry | None) -> None:
+    """The readers of a plaintext update could subtract it from a masked sum, and so isolate the others.
+
+    No rule is needed for the reverse: an adapter stays in one task, and a masked task stays masked.
+    """
+    if earlier is None or not transition.has_history:
+        return
+    if find_masked_round(transition.tables, earlier.round_id, transition.ledger_index) is None:
+        raise RefusedError(
+            f"the adapter is a replay: {member!r} submitted it in round {earlier.round_id}, where it was "
+            f"not masked; {authorization.RETRAINING_ADVICE}",
+            "replay",
+        )
+
+
 def apply_update(transition: Transition, record: UpdateRecord) -> None:
     """`check_statement` ensures that a statement has a Masking exactly if its round is masked."""
+    statement, earlier = record.signed.statement, None
+    if statement.masking:
+        earlier = find_use(transition.tables, statement.member, statement.adapter_fingerprint)
     rounds.apply_update(transition, record)
-    statement = record.signed.statement
+    _check_never_plaintext(transition, statement.member, earlier)
     if not isinstance(record, MaskedUpdateRecord):
         if statement.masking:
             raise RefusedError(f"the masked update of {statement.member!r} lacks the inspectors' approvals")

@@ -4,11 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import RefusedError
-from fedvault.formats.governance import AnnulRevocation, EraseUpdate, RollBack
+from fedvault.formats.governance import AnnulRevocation, EraseUpdate, RollBack, SetPrivacy
 from fedvault.formats.round_records import RestartRecord
 from fedvault.ledger.restarts import convert_to_log_loss, create_restart_record
 from tests.support.consortium import create_digest, get_key
 from tests.support.governance import build_task_creation
+from tests.support.ledger_scenario import Scenario
 from tests.support.masked_scenario import MaskedScenario
 from tests.unit.ledger.support import MEMBER, get_outcome
 
@@ -67,6 +68,33 @@ def test_decided_adapter_is_never_summed_again(scenario, open_next_round):
     repeated = consortium.create_update(head, MEMBER, adapter_fingerprint=ADAPTER)
     scenario.assert_refused(repeated, match="became an input of a model")
     scenario.commit(consortium.create_update(head, MEMBER))
+
+
+def test_plaintext_adapter_never_enters_a_masked_sum():
+    """The plaintext round ends without a model, so the rule against repeats alone would permit it."""
+    scenario = Scenario(inspector_count=3)
+    consortium, ledger = scenario.consortium, scenario.ledger
+    scenario.commit(consortium.create_update(ledger.head, MEMBER, fingerprint=ADAPTER))
+    scenario.commit_changes(SetPrivacy("default", "masked"))
+    scenario.commit(consortium.create_close(ledger.head))
+    scenario.commit(consortium.create_model(ledger.head))
+    consortium.rotate_due_keys(ledger)
+    scenario.assert_refused(
+        consortium.create_update(ledger.head, MEMBER, adapter_fingerprint=ADAPTER), match="was not masked"
+    )
+    scenario.commit(consortium.create_update(ledger.head, MEMBER))
+
+
+def test_masked_adapter_never_enters_a_plaintext_round():
+    scenario = Scenario(inspector_count=3)
+    consortium, ledger = scenario.consortium, scenario.ledger
+    plaintext_head = create_second_task(scenario)
+    scenario.commit_changes(SetPrivacy("default", "masked"), RollBack(0, create_digest("model", 0)))
+    consortium.rotate_due_keys(ledger)
+    scenario.commit(consortium.create_update(ledger.head, MEMBER, adapter_fingerprint=ADAPTER))
+    assert plaintext_head.state.masked_round is None
+    repeated = consortium.create_update(plaintext_head, MEMBER, fingerprint=ADAPTER)
+    scenario.assert_refused(repeated, match="belongs to the task")
 
 
 def test_adapter_is_in_one_task_at_a_time(scenario):
