@@ -38,9 +38,7 @@ The chosen design keeps the store, the committees and the coordinator. Only the 
 
 ## Changes to the prototype's rules
 
-- **A scale covers one tensor within one slice,** and not the whole tensor. An aggregator holds about 6 of 77 slices of the parent.
-  A tensor's maximum would need the rest of that tensor, or a further attested value, which model 0 and plaintext parents lack.
-  With pieces, every step works on one slice, so a member also applies each slice of a delta as it arrives.
+- **There are no tensor scales, and the median bound differs** ([2003](2003-bounds-that-liars-cannot-set.md)).
 - **The ledger computes `context` when the round opens.** New group keys can replace an open round's config. A context that followed
   that config would give one adapter two masked payloads, and so a conflict.
 - **The state carries the baseline and the last clip factors.** A client then needs one verified head, and no search of old manifests.

@@ -86,6 +86,11 @@ class MaskedRounds:
         baseline = next(((item.norms, item.growth) for item, _ in self._iterate_baselines(number)), None)
         return rules.compute_bounds(baseline, self.weights[number], 0.01 * math.sqrt(element_count))
 
+    def compute_min_clip_factor(self, number, member, norm):
+        baseline = next((item.norms for item, _ in self._iterate_baselines(number)), {})
+        ordinary_norm = rules.compute_median_bound(member, baseline, self.weights[number]) / 2
+        return min(0.5, ordinary_norm / norm) if norm else 0.5
+
     def compute_last_clip_factor(self, number, member):
         for decision, weights in self._iterate_baselines(number):
             if member not in weights:
@@ -103,20 +108,19 @@ class MaskedRounds:
     def check_model(self, number, manifest, parent_payload, model_payload, update_payloads):
         """`update_payloads` has the plaintext of each input, by member."""
         parent, model = map(payloads.decode_elements, (parent_payload, model_payload))
-        tensor_sizes = [tensor.size for tensor in payloads.decode_tensors(parent_payload).values()]
-        scales = rules.compute_scales(parent, tensor_sizes, payloads.count_slice_elements(len(parent)))
         weights, bounds = self.weights[number], self.compute_bounds(number, len(parent))
         if manifest["norms"] != self.decisions[number].norms:
             yield f"the norms are {manifest['norms']}, expected {self.decisions[number].norms}"
         total, total_weight = np.zeros(len(parent)), 0
         for item in manifest["inputs"]:
             member, claims = item["member"], self.reference.maskings[number, item["member"]]
-            delta = (payloads.decode_elements(update_payloads[member]) - parent.astype(np.float64)) / scales
+            delta = payloads.decode_elements(update_payloads[member]) - parent.astype(np.float64)
             # Rounding up to 5 significant bits adds at most 1/16.
             if not (norm := np.linalg.norm(delta)) * (1 - 1e-12) <= claims["norm"] <= norm * 17 / 16:
                 yield f"{member} declares norm={claims['norm']}, and its update has {norm}"
             factor = bounds[member] / max(bounds[member], claims["norm"])
-            factor = min(factor, self.compute_last_clip_factor(number, member))
+            floor = self.compute_min_clip_factor(number, member, claims["norm"])
+            factor = min(factor, max(floor, self.compute_last_clip_factor(number, member)))
             if (item["weight"], item["clip_factor"]) != (weights[member], factor):
                 yield f"the input is {item}, expected weight={weights[member]} and clip_factor={factor}"
             total, total_weight = total + weights[member] * factor * delta, total_weight + weights[member]
@@ -124,8 +128,8 @@ class MaskedRounds:
         mean, unit = total / total_weight, rules.compute_step(bounds, weights) / total_weight
         rounding = len(update_payloads) * unit
         error = rounding + max(unit, (np.abs(mean).max() + rounding) / 32767) + np.abs(mean) * 2.0**-21
-        expected = parent + mean * scales
-        if not (np.abs(model - expected) <= error * scales + np.abs(expected) * 2.0**-23).all():
+        expected = parent + mean
+        if not (np.abs(model - expected) <= error + np.abs(expected) * 2.0**-23).all():
             yield f"the model differs from the float64 mean by {np.abs(model - expected).max()}"
 
 

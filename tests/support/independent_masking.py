@@ -4,8 +4,7 @@ A `masking` is the list [context, norm, clip_factor, salt, seed_hashes, attempt,
 """
 
 import math
-from itertools import accumulate
-from statistics import median_high, median_low
+from statistics import median_low
 
 import numpy as np
 from blake3 import blake3
@@ -23,13 +22,12 @@ def hash_value(tag, value):
 
 def compute_median_bound(member, norms, sizes):
     """`sizes` has every trainer of the round."""
-    others = {name: norm for name, norm in norms.items() if norm and name != member and name in sizes}
-    if not others:
+    if not norms or not (median := median_low(norms.values())):
         return math.inf
     roots = {name: math.sqrt(size / min(sizes.values())) for name, size in sizes.items()}
     scales = {name: root * math.sqrt(root) for name, root in roots.items()}
-    predicted = scales[member] * median_high(norm / scales[name] for name, norm in others.items())
-    return 2 * min(max(predicted, median_low(others.values())), 32 * median_high(others.values()))
+    predicted = scales[member] * median_low(norm / scales.get(name, 1) for name, norm in norms.items())
+    return 2 * min(max(predicted, median), 32 * median)
 
 
 def compute_bounds(baseline, sizes, initial_bound):
@@ -54,18 +52,6 @@ def list_over_bound(norms, clip_factors, sizes):
         for name, norm in norms.items()
         if norm * clip_factors[name] > 2 * compute_median_bound(name, norms, sizes)
     ]
-
-
-def compute_scales(parent, tensor_sizes, slice_elements):
-    """Return each element's scale."""
-    ends = sorted({*accumulate(tensor_sizes), *range(slice_elements, len(parent), slice_elements)})
-    scales = np.ones(len(parent), np.float32)
-    for start, end in zip([0, *ends], ends, strict=False):
-        scale = 1.0
-        while scale < min(np.abs(parent[start:end]).max(initial=0), 2.0**127):
-            scale *= 2
-        scales[start:end] = scale
-    return scales
 
 
 def _multiply_matrix(rows, key):
@@ -134,9 +120,9 @@ def is_sum_within_limit(total, maskings, weights, step):
     return sum(value * value for value in total.tolist()) <= (2 * limit) ** 2
 
 
-def compute_model(parent, scales, total, mean_step):
+def compute_model(parent, total, mean_step):
     """`parent` and the result are float32."""
     rows = np.pad(total, (0, -len(total) % ROW_ELEMENTS)).astype(np.float32).reshape(-1, ROW_ELEMENTS)
     divisors = np.maximum(np.abs(rows).max(axis=1, keepdims=True) / np.float32(32767), np.float32(1))
     changes = np.trunc(rows / divisors).astype(np.int16) * (divisors * np.float32(mean_step))
-    return parent + changes.reshape(-1)[: len(total)] * scales
+    return parent + changes.reshape(-1)[: len(total)]

@@ -511,8 +511,7 @@ class MaskedTask:
         )
         total = masking.unmask_sum(total, inputs, sorted(sizes), ended.seeds, self.layout.slice_elements)
         require(masking.is_sum_within_limit(total, inputs, weights, step), "norm of the sum")
-        scales = masking.compute_scales(parent, self.tensor_sizes, self.layout.slice_elements)
-        return masking.compute_model(parent, scales, total, step / sum(weights[name] for name in inputs))
+        return masking.compute_model(parent, total, step / sum(weights[name] for name in inputs))
 
     def reproduce_round(self, ended, parent):
         """Return the model's elements, or None without `parent`, the float32 elements."""

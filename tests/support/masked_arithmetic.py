@@ -13,9 +13,9 @@ from fedvault.formats.state import ModelReference, RoundState, UpdateEntry
 from fedvault.masking import seeds as seed_lists
 from fedvault.masking.decision import decide_masked_round
 from fedvault.masking.inspection import inspect_update
+from fedvault.masking.layout import SliceLayout
 from fedvault.masking.projection import project_slices
 from fedvault.masking.rounds import MaskParameters, open_masked_round
-from fedvault.masking.scales import SliceLayout
 from fedvault.masking.sender import get_words, mask_update
 from fedvault.masking.streams import add_masks
 from fedvault.masking.sums import unmask_slice
@@ -57,7 +57,7 @@ class MaskedArithmetic:
 
     def __init__(self, genesis, config, parent=None, number=1, previous=None, has_model=True):
         self.genesis, self.config, self.names = genesis, config, sorted(config.trainers)
-        self.layout = SliceLayout(config.task.definition.spec)
+        self.layout = SliceLayout(config.task.definition.spec.element_count)
         if parent is None:
             parent = np.random.default_rng(0).normal(0, 0.02, self.layout.element_count).astype(np.float32)
         self.parent, self.state = parent, RoundState(number, config.digest, ModelReference(0, bytes(32)), 0)
@@ -139,7 +139,7 @@ class MaskedArithmetic:
         masks = seed_lists.verify_released_seeds(parameters, inputs, self.release_seeds(submissions))
         total, step = sum(item.words for item in submissions.values()), parameters.compute_mean_step(inputs)
         slices = [
-            unmask_slice(self.layout, index, self.parent[elements], total[elements], masks, step)
+            unmask_slice(index, self.parent[elements], total[elements], masks, step)
             for index, elements in enumerate(map(self.layout.locate_elements, range(self.layout.slice_count)))
         ]
         if sum(item.square_sum for item in slices) > parameters.compute_sum_limit(inputs) ** 2:

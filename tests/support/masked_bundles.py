@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedvault.formats.statements import MaskedProtection
-from fedvault.masking.scales import SliceLayout
+from fedvault.masking.layout import SliceLayout
 from fedvault.masking.seeds import verify_released_seeds
 from fedvault.masking.sender import get_words, mask_update
 from fedvault.masking.sums import unmask_slice
@@ -18,7 +18,7 @@ class MaskedConsortium(AuditedConsortium):
 
     def __init__(self, member_count=4, spec=None, rule="scaled_clipped_mean", **options):
         super().__init__(member_count, spec, rule, privacy="masked", **options)
-        self.slice_layout, self.deltas = SliceLayout(self.genesis.spec), {}
+        self.slice_layout, self.deltas = SliceLayout(self.genesis.spec.element_count), {}
 
     def submit(self, member_index, payload=None, forge_payload=None, **masking_fields):
         """`forge_payload` modifies the masked bytes after their projection."""
@@ -68,5 +68,5 @@ class MaskedConsortium(AuditedConsortium):
         mean_step, parts = parameters.compute_mean_step(inputs), []
         for index in range(layout.slice_count):
             part = layout.locate_elements(index)
-            parts.append(unmask_slice(layout, index, parent[part], total[part], masks, mean_step).elements)
+            parts.append(unmask_slice(index, parent[part], total[part], masks, mean_step).elements)
         return self.model_layout.header + np.concatenate(parts).tobytes()

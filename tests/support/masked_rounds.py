@@ -133,8 +133,6 @@ class MaskedRound(ControlledRound):
             for item in inputs
         ]
         parent = flatten_tensors(self.parent.tensors)
-        # A scale is below twice the largest magnitude.
-        scaled_step = step * max(1, 2 * np.abs(parent).max())
         weights = [item.weight for item in inputs]
-        assert_model_is_mean(flatten_tensors(model.tensors), parent, deltas, weights, scaled_step)
+        assert_model_is_mean(flatten_tensors(model.tensors), parent, deltas, weights, step)
         return model

@@ -17,7 +17,7 @@ def compute_multiplier(weight: int, total_weight: int) -> float:
     return weight / total_weight * FIXED_POINT_SCALE
 
 
-def _compute_scales(sizes: Sequence[int]) -> list[float]:
+def compute_scales(sizes: Sequence[int]) -> list[float]:
     """Return (size / smallest size) ** 0.75. Unlike pow, sqrt is correctly rounded on every platform.
 
     The norm of n optimizer steps grows like n if they agree, and like n ** 0.5 if they are independent.
@@ -41,7 +41,7 @@ def compute_bounds(norms: Sequence[float], sizes: Sequence[int]) -> list[float]:
 
     An unchanged adapter lowers no bound. It has no bound itself, and neither has the only changed one.
     """
-    inputs = list(zip(norms, _compute_scales(sizes), strict=True))
+    inputs = list(zip(norms, compute_scales(sizes), strict=True))
     sorted_norms = sorted(norm for norm in norms if norm)
     sorted_unit_norms = sorted(norm / scale for norm, scale in inputs if norm)
 

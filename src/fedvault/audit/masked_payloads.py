@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 from fedvault.audit.payloads import FileResult, Workers
 from fedvault.formats.blobs import PayloadShape, get_parts
 from fedvault.formats.sizes import divide_rounding_up
+from fedvault.masking.layout import SliceLayout
 from fedvault.masking.projection import add_projections, project_slices
-from fedvault.masking.scales import SliceLayout
 from fedvault.masking.seeds import Mask
 from fedvault.masking.streams import Words
 from fedvault.masking.sums import unmask_slice
@@ -60,7 +60,7 @@ class Unmasking:
         self, index: int, parent: NDArray[np.float32], masked_sum: Words
     ) -> tuple[NDArray[np.float32], int]:
         """Return the model's elements, and the sum of the squares of the unmasked sum."""
-        result = unmask_slice(self.layout, index, parent, masked_sum, self.masks, self.mean_step)
+        result = unmask_slice(index, parent, masked_sum, self.masks, self.mean_step)
         return result.elements, result.square_sum
 
 

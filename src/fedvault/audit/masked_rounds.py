@@ -12,7 +12,7 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.masking import Masking
 from fedvault.formats.statements import Manifest
 from fedvault.masking.decision import decide_masked_round
-from fedvault.masking.scales import SliceLayout
+from fedvault.masking.layout import SliceLayout
 from fedvault.masking.seeds import compute_challenge, verify_released_seeds
 
 
@@ -43,7 +43,9 @@ def create_unmasking(definition: Definition, ended: EndedRound, masked: MaskedEn
     inputs = _select_inputs(masked, ended.manifest)
     with run_check(Check.MODEL, f"round {ended.state.number}"):
         masks = verify_released_seeds(masked.parameters, inputs, masked.seeds)
-    return Unmasking(SliceLayout(definition.spec), masks, masked.parameters.compute_mean_step(inputs))
+    return Unmasking(
+        SliceLayout(definition.spec.element_count), masks, masked.parameters.compute_mean_step(inputs)
+    )
 
 
 def recompute_decision(

@@ -79,7 +79,7 @@ def _mask_update(
     pair_masks: "PairMasks | None",
 ) -> RoundPayload:
     from fedvault.adapters.payload import PayloadLayout
-    from fedvault.masking.scales import SliceLayout
+    from fedvault.masking.layout import SliceLayout
     from fedvault.masking.sender import mask_update
     from fedvault.runtime.blas import limit_blas_threads
 
@@ -92,7 +92,7 @@ def _mask_update(
     with limit_blas_threads(), FallbackExecutor(min(count_usable_cores(), MAX_THREAD_COUNT)) as executor:
         masked = mask_update(
             parameters,
-            SliceLayout(definition.spec),
+            SliceLayout(definition.spec.element_count),
             member,
             secret,
             layout.get_elements(update.payload),
@@ -130,10 +130,12 @@ async def prepare_pair_masks(session: Session, head: Head) -> None:
     ):
         return
     from fedvault.client.pair_masks import PairMasks
-    from fedvault.masking.scales import SliceLayout
+    from fedvault.masking.layout import SliceLayout
 
     parameters = pinned.get_mask_parameters(session)
     secret = find_decryption_secret(session.home, parameters.public_keys[member], "that the round pins")
     session.take_pair_masks()
     session.pair_masks = PairMasks(parameters, member, secret)
-    await asyncio.to_thread(session.pair_masks.compute_sum, SliceLayout(session.definition.spec))
+    await asyncio.to_thread(
+        session.pair_masks.compute_sum, SliceLayout(session.definition.spec.element_count)
+    )

@@ -11,7 +11,7 @@ from fedvault.client.session import Session
 from fedvault.client.signing_keys import find_decryption_secret
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.round_records import UpdateRecord
-from fedvault.masking.scales import SliceLayout
+from fedvault.masking.layout import SliceLayout
 from fedvault.masking.seeds import check_seeds, derive_seeds
 from fedvault.masking.sender import open_update
 from fedvault.remote.blob_lookup import find_certified
@@ -46,7 +46,7 @@ async def fetch_opened_update(session: Session, round_number: int, member: str) 
     set_stage("unmasking the update")
     layout, spec = session.model_layout, session.definition.spec
     payload = layout.create_buffer()
-    unmask = partial(open_update, parameters, SliceLayout(spec), member, seeds, update.payload)
+    unmask = partial(open_update, parameters, SliceLayout(spec.element_count), member, seeds, update.payload)
     await asyncio.to_thread(unmask, parent_elements, layout.get_elements(payload))
     return results.OpenedUpdate(
         round_number,

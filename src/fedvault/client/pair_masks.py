@@ -2,8 +2,8 @@
 
 import numpy as np
 
+from fedvault.masking.layout import SliceLayout
 from fedvault.masking.rounds import MaskParameters
-from fedvault.masking.scales import SliceLayout
 from fedvault.masking.sender import list_pair_masks
 from fedvault.masking.streams import Words, add_masks
 

@@ -110,7 +110,9 @@ def apply_decision(transition: Transition, record: DecisionRecord) -> None:
             raise InvalidInputError(
                 "the decision's exclusions, clip factors or norms do not follow from the round's statements"
             )
-    transition.put_masked_round(replace(state.masked_round, decided_norms=decision.norms))
+    # Liars can be the majority of fewer norms. A later round may have a lower `min_updates`.
+    if decision.norms and len(decision.norms.norms) >= transition.round_config.rounds.min_updates:
+        transition.put_masked_round(replace(state.masked_round, decided_norms=decision.norms))
 
 
 def apply_model(transition: Transition, record: ModelRecord) -> None:

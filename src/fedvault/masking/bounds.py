@@ -4,7 +4,7 @@ import math
 from collections.abc import Mapping
 from statistics import median_low
 
-from fedvault.aggregation.rules import compute_bounds
+from fedvault.aggregation.rules import CLIP_BOUND_RATIO, MAX_BOUND_SCALE, compute_scales
 from fedvault.errors import InvalidInputError
 from fedvault.formats.masking import MAX_GROWTH, MAX_NORM, MIN_NORM
 
@@ -20,17 +20,19 @@ def round_norm(norm: float) -> float:
 
 
 def compute_median_bounds(norms: Mapping[str, float], sizes: Mapping[str, int]) -> dict[str, float]:
-    """Return the bound of docs/arithmetic.md for each name in `sizes`, also if `norms` omits it.
+    """Return the bound of each name in `sizes`. All are infinite if half of the `norms` are zero.
 
-    A bound is infinite if no other name in `sizes` has a nonzero norm.
+    The largest bound sets the step of all trainers, so liars must not be able to set any. Among 2g + 1
+    norms, that holds only if none is left out of the medians: neither the trainer's own nor a former one's.
     """
-    values, size_values = [norms.get(name, 0.0) for name in sizes], list(sizes.values())
-    bounds = compute_bounds(values, size_values)
-    for index, value in enumerate(values):
-        if not value:
-            # A trainer's own norm does not affect its bound, so any nonzero value gives the same result.
-            bounds[index] = compute_bounds([*values[:index], 1.0, *values[index + 1 :]], size_values)[index]
-    return dict(zip(sizes, bounds, strict=True))
+    if not norms or not (median := median_low(norms.values())):
+        return dict.fromkeys(sizes, math.inf)
+    scales = dict(zip(sizes, compute_scales(list(sizes.values())), strict=True))
+    unit_norm = median_low(norm / scales.get(name, 1.0) for name, norm in norms.items())
+    return {
+        name: CLIP_BOUND_RATIO * min(max(scale * unit_norm, median), MAX_BOUND_SCALE * median)
+        for name, scale in scales.items()
+    }
 
 
 def compute_growth(norms: Mapping[str, float], parent_norms: Mapping[str, float]) -> float:

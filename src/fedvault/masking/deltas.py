@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.masking import DELTA_ROW_ELEMENTS
 from fedvault.formats.sizes import divide_rounding_up, round_up
-from fedvault.masking.scales import SliceLayout
 from fedvault.masking.scratch import get_scratch
 
 MAX_CODE = 32767
@@ -31,15 +30,9 @@ def encode_delta(total: NDArray[np.int32], mean_step: float) -> bytes:
     return b"".join((steps.data, codes.data))
 
 
-def apply_delta(
-    layout: SliceLayout, index: int, parent: NDArray[np.float32], delta: Buffer, output: NDArray[np.float32]
-) -> None:
-    """Write parent + (code * step) * scale to `output`. `delta` has `count_delta_bytes` arbitrary bytes."""
+def apply_delta(parent: NDArray[np.float32], delta: Buffer, output: NDArray[np.float32]) -> None:
+    """Write parent + code * step to `output`. `delta` has `count_delta_bytes` arbitrary bytes."""
     steps = np.frombuffer(delta, "<f4", divide_rounding_up(len(parent), DELTA_ROW_ELEMENTS))
     rows = _convert_to_rows(np.frombuffer(delta, "<i2", len(parent), steps.nbytes))
     with np.errstate(all="ignore"):
-        changes = np.multiply(rows, steps[:, None], rows).reshape(-1)[: len(parent)]
-        for piece in layout.list_pieces(index, parent):
-            if piece.scale != 1:
-                changes[piece.elements] *= np.float32(piece.scale)
-        np.add(parent, changes, output)
+        np.add(parent, np.multiply(rows, steps[:, None], rows).reshape(-1)[: len(parent)], output)

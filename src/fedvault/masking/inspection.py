@@ -8,9 +8,9 @@ import numpy as np
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.masking import Masking
+from fedvault.masking.layout import SliceLayout
 from fedvault.masking.projection import add_projections, is_within_limit, project_slices
 from fedvault.masking.rounds import MaskParameters
-from fedvault.masking.scales import SliceRanges
 from fedvault.masking.scratch import get_scratch
 from fedvault.masking.seeds import Mask, check_seeds, compute_challenge, list_masks, negate_masks
 from fedvault.masking.streams import Words, add_masks
@@ -20,7 +20,7 @@ MapFunction: TypeAlias = Callable[[Callable[[Any], Any], Iterable[Any]], Iterabl
 
 
 def _project_masks(challenge: bytes, masks: list[Mask], element_count: int, indexes: Iterable[int]) -> bytes:
-    slices = SliceRanges(element_count)
+    slices = SliceLayout(element_count)
 
     def expand_slice(index: int) -> tuple[int, Words]:
         elements = slices.locate_elements(index)
@@ -40,7 +40,7 @@ def list_inspection_jobs(
     check_seeds(member, masking, seeds)
     masks, count = negate_masks(list_masks(parameters, member, seeds)), parameters.element_count
     challenge = compute_challenge(member, fingerprint, masking)
-    groups = SliceRanges(count).group_indexes()
+    groups = SliceLayout(count).group_indexes()
     return [partial(_project_masks, challenge, masks, count, group) for group in groups]
 
 

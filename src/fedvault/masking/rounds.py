@@ -6,17 +6,19 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from fedvault.aggregation.outcome import list_sizes
+from fedvault.aggregation.rules import CLIP_BOUND_RATIO
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Config
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.genesis import Genesis
-from fedvault.formats.masking import SEED_BYTES, MaskedRound, Masking, RoundNorms
+from fedvault.formats.masking import MIN_NORM, SEED_BYTES, MaskedRound, Masking, RoundNorms
 from fedvault.formats.state import RoundState
 from fedvault.masking.bounds import NORM_BITS, compute_median_bounds, round_norm
 
 # The largest norm of a trainer's unrounded words. The limits of 100 trainers sum to less than 2**31.
 MAX_WORD_NORM = 2.0**24
 INITIAL_BOUND_RMS = 0.01
+MIN_ORDINARY_FACTOR = 0.5
 # The inputs' sum may exceed the sum of their limits by this factor, which covers the norm check's slack.
 SUM_NORM_RATIO = 2
 
@@ -29,9 +31,8 @@ def get_sizes(round_config: Config) -> dict[str, int]:
 
 
 def _update_clip_factors(factors: dict[str, float], norms: RoundNorms, sizes: Mapping[str, int]) -> None:
-    listed = {name: norm for name, norm in norms.norms if norm and name in sizes}
-    bounds = compute_median_bounds(listed, sizes)
-    factors.update({name: bounds[name] / norm for name, norm in listed.items()})
+    bounds = compute_median_bounds(dict(norms.norms), sizes)
+    factors.update({name: bounds[name] / norm for name, norm in norms.norms if norm and name in sizes})
 
 
 def open_masked_round(
@@ -53,7 +54,7 @@ def open_masked_round(
             previous.decided_norms,
         )
         factors = dict(previous.clip_factors)
-        if decided and (has_model or len(decided.norms) >= round_config.rounds.min_updates):
+        if decided:
             parent_norms, later_norms = (decided, None) if has_model else (parent_norms, decided)
             _update_clip_factors(factors, decided, get_sizes(round_config))
     pinned = consortium_id, epoch, opened.round_id, round_config.digest, opened.parent
@@ -97,11 +98,16 @@ class MaskParameters:
         return {name: index for index, name in enumerate(self.sizes)}
 
     @cached_property
+    def _median_bounds(self) -> dict[str, float]:
+        baseline = self.masked_round.baseline
+        return compute_median_bounds(dict(baseline.norms) if baseline else {}, self.sizes)
+
+    @cached_property
     def bounds(self) -> dict[str, float]:
         baseline = self.masked_round.baseline or RoundNorms((), 1.0)
         return {
             name: baseline.growth * bound if math.isfinite(bound) else self.initial_bound
-            for name, bound in compute_median_bounds(dict(baseline.norms), self.sizes).items()
+            for name, bound in self._median_bounds.items()
         }
 
     @cached_property
@@ -112,9 +118,15 @@ class MaskParameters:
         return self.bounds[member] / max(self.bounds[member], norm)
 
     def select_clip_factor(self, member: str, norm: float) -> float:
-        """Return the factor that a correct client applies to a delta with the rounded `norm`."""
+        """Return the factor that a correct client applies to a delta with the rounded `norm`.
+
+        The last factor keeps a persistent outlier from an exclusion when all norms fall. It at most halves an
+        update of ordinary size, because a sum with a negligible input hides the other inputs less.
+        """
+        ordinary_norm = self._median_bounds[member] / CLIP_BOUND_RATIO
+        floor = min(MIN_ORDINARY_FACTOR, ordinary_norm / max(norm, MIN_NORM))
         last_factor = dict(self.masked_round.clip_factors).get(member, 1.0)
-        return min(last_factor, self.compute_max_clip_factor(member, norm))
+        return min(max(last_factor, floor), self.compute_max_clip_factor(member, norm))
 
     def compute_multiplier(self, member: str, clip_factor: float) -> float:
         return clip_factor * self.weights[member] / self.step

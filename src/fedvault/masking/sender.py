@@ -16,9 +16,9 @@ from fedvault.formats.masking import MAX_ATTEMPT, PROJECTION_BYTES, SEED_BYTES, 
 from fedvault.formats.spec import build_masked_header
 from fedvault.masking.bounds import round_norm
 from fedvault.masking.inspection import MapFunction
+from fedvault.masking.layout import SliceLayout
 from fedvault.masking.projection import add_projections, is_within_limit, project_slices
 from fedvault.masking.rounds import MaskParameters
-from fedvault.masking.scales import Piece, SliceLayout
 from fedvault.masking.scratch import get_scratch
 from fedvault.masking.seeds import (
     Mask,
@@ -49,39 +49,27 @@ def get_words(payload: Buffer, element_count: int) -> Words:
 
 
 class _Delta:
-    """An update's scaled difference from its parent. The arrays are the thread's scratch arrays."""
+    """An update's difference from its parent. The arrays are the thread's scratch arrays."""
 
     def __init__(self, layout: SliceLayout, update: Elements, parent: NDArray[np.float32]) -> None:
         self._layout, self._update, self._parent = layout, update, parent
-        self._pieces: dict[int, list[Piece]] = {}
 
     def _compute_values(self, index: int) -> NDArray[np.float64]:
         elements = self._layout.locate_elements(index)
-        parent = self._parent[elements]
-        if index not in self._pieces:
-            self._pieces[index] = self._layout.list_pieces(index, parent)
-        values = get_scratch("delta", len(parent), np.float64)
-        with np.errstate(all="ignore"):
-            np.subtract(self._update[elements], parent, values, dtype=np.float64)
-            for piece in self._pieces[index]:
-                if piece.scale != 1:
-                    values[piece.elements] /= piece.scale
+        values = get_scratch("delta", elements.stop - elements.start, np.float64)
+        np.subtract(self._update[elements], self._parent[elements], values, dtype=np.float64)
         return values
 
     def sum_squares(self, index: int) -> float:
-        values = self._compute_values(index)
         with np.errstate(all="ignore"):
+            values = self._compute_values(index)
             return float(np.square(values, values).sum())
 
     def quantize_slice(self, multiplier: float, index: int) -> Words:
-        values = self._compute_values(index)
         with np.errstate(under="ignore"):
-            values *= multiplier
-        for piece in self._pieces[index]:
-            if not piece.is_truncated:
-                np.rint(values[piece.elements], values[piece.elements])
+            values = self._compute_values(index)
+            np.rint(np.multiply(values, multiplier, values), values)
         words = get_scratch("words", len(values), np.int32)
-        # The cast rounds toward zero.
         np.copyto(words, values, "unsafe")
         return words.view(np.uint32)
 
@@ -176,7 +164,5 @@ def open_update(
         elements = layout.locate_elements(index)
         add_masks(block := words[elements].copy(), index, masks)
         delta = block.view(np.int32) / parameters.compute_multiplier(member, 1.0)
-        for piece in layout.list_pieces(index, parent[elements]):
-            delta[piece.elements] *= piece.scale
         with np.errstate(all="ignore"):
             output[elements] = delta + parent[elements]

@@ -7,7 +7,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedvault.masking.deltas import apply_delta, encode_delta
-from fedvault.masking.scales import SliceLayout
 from fedvault.masking.scratch import get_scratch
 from fedvault.masking.seeds import Mask
 from fedvault.masking.streams import Words, add_masks
@@ -32,7 +31,6 @@ def sum_squares(values: NDArray[np.int32]) -> int:
 
 
 def unmask_slice(
-    layout: SliceLayout,
     index: int,
     parent: NDArray[np.float32],
     masked_sum: Words,
@@ -48,5 +46,5 @@ def unmask_slice(
     total[:] = masked_sum
     add_masks(total, index, masks)
     delta = encode_delta(total.view(np.int32), mean_step)
-    apply_delta(layout, index, parent, delta, elements)
+    apply_delta(parent, delta, elements)
     return UnmaskedSlice(elements, delta, sum_squares(total.view(np.int32)))

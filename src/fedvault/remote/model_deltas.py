@@ -15,7 +15,6 @@ from fedvault.formats.definitions import Definition
 from fedvault.formats.model_requests import ReadModelDelta
 from fedvault.formats.round_ids import RoundId
 from fedvault.masking.deltas import apply_delta
-from fedvault.masking.scales import SliceLayout
 from fedvault.remote.new_models import SliceReads, fetch_slices
 from fedvault.remote.transfers import Transfers, compute_transfer_timeout
 from fedvault.runtime.buffers import BufferPool
@@ -63,7 +62,7 @@ class DeltaDownload:
     """One download of the model of `round_id`, by a receiver that has its verified `parent`."""
 
     def __init__(self, definition: Definition, round_id: RoundId, parent: memoryview, buffers: BufferPool):
-        self._shape, self._layout = definition.model_shape, SliceLayout(definition.spec)
+        self._shape = definition.model_shape
         self._round_id, self._parent, self._buffers = round_id, parent, buffers
         self._payload, self._has_table = buffers.allocate(len(parent)), asyncio.Event()
         self._cipher: BlobCipher
@@ -72,9 +71,7 @@ class DeltaDownload:
     def _accept_delta(self, index: int, body: memoryview) -> None:
         offsets, delta = self._shape.locate_slice(index), self._cipher.decrypt_delta(index, body)
         parent_parts, parts = get_parts(self._parent, offsets), get_parts(self._payload, offsets)
-        apply_delta(
-            self._layout, index, np.frombuffer(parent_parts[0], "<f4"), delta, np.frombuffer(parts[0], "<f4")
-        )
+        apply_delta(np.frombuffer(parent_parts[0], "<f4"), delta, np.frombuffer(parts[0], "<f4"))
         # All models of a task have one header.
         parts[1][:] = parent_parts[1]
         self._cipher.verify_slice(self._table.hashes, index, parts)

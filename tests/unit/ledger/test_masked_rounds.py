@@ -256,6 +256,12 @@ def test_rollback_takes_the_restored_models_norms_as_the_baseline(scenario):
     assert scenario.state.masked_round.baseline is None
 
 
+def test_decision_with_fewer_than_min_updates_norms_is_no_baseline(scenario):
+    members = scenario.members[: scenario.ledger.head.config.rounds.min_updates - 1]
+    scenario.run_masked_round(members=members)
+    assert (scenario.state.round.number, scenario.state.masked_round.baseline) == (2, None)
+
+
 def test_new_group_keys_keep_the_context():
     scenario = MaskedScenario(10, min_updates=7)
     before = scenario.state

@@ -50,7 +50,7 @@ def test_norm_rounds_up_to_five_bits():
 
 def test_absent_trainer_has_a_bound():
     bounds = compute_median_bounds({"a": 100.0, "b": 4.0, "c": 1.0}, {"a": 81, "b": 16, "c": 1, "d": 16})
-    assert bounds == pytest.approx({"a": 54, "b": 59.26, "c": 8, "d": 16}, rel=1e-3)
+    assert bounds == pytest.approx({"a": 54, "b": 16, "c": 8, "d": 16}, rel=1e-3)
 
 
 def test_warm_up_is_not_clipped(first_round):
@@ -65,7 +65,7 @@ def test_persistent_outliers_are_clipped_inputs_from_their_second_round(first_ro
     results = simulate_rounds(first_round, (create_norms(median, 5) for median in medians))
     assert [len(result) for result in results] == [30, 40, 40, 40, 40, 40]
     for result, median in zip(results[1:], medians[1:], strict=True):
-        assert 0.66 * median <= result["member-39"] <= 1.07 * median and result["member-00"] <= 2.2 * median
+        assert 0.66 * median <= result["member-39"] <= 1.07 * median and result["member-00"] <= 2.7 * median
 
 
 def test_outlier_keeps_its_clip_factor_while_absent(first_round):
@@ -80,9 +80,9 @@ def test_sudden_growth_is_clipped_once(first_round):
     assert [result["member-00"] for result in results] == [1, 1, 1, 2, 3]
 
 
-def test_spike_is_clipped_and_reduces_the_next_update(first_round):
+def test_spike_is_clipped_and_at_most_halves_the_next_update(first_round):
     results = simulate_rounds(first_round, (create_norms(1, ratio) for ratio in [1, 1, 16, 1, 1]))
-    assert [result["member-00"] for result in results] == [1, 1, 2, 1 / 8, 1]
+    assert [result["member-00"] for result in results] == [1, 1, 2, 1 / 2, 1]
 
 
 @pytest.mark.parametrize(
@@ -113,13 +113,27 @@ def test_false_norms_of_a_third_change_no_step(first_round, false_norm):
     assert second_round.create_next(decide_norms(second_round, norms)).parameters.step == 2 / 2**24
 
 
-@pytest.mark.parametrize(("norm_count", "expected"), [(26, 10.0), (27, 8.0)])
-def test_round_without_a_model_sets_the_baseline_only_with_min_updates_norms(
-    first_round, norm_count, expected
+@pytest.mark.parametrize("false_norm", [0.0, 2.0**-64, 2.0**60])
+@pytest.mark.parametrize(("trainer_count", "liar_count"), [(4, 1), (40, 13)])
+@pytest.mark.parametrize("is_correct_trainer_removed", [False, True])
+def test_liars_set_no_bound_with_the_fewest_norms(
+    trainer_count, liar_count, false_norm, is_correct_trainer_removed
 ):
-    decision = decide_norms(first_round, dict(list(create_norms(1).items())[:norm_count]))
-    next_round = first_round.create_next(decision, has_model=False).parameters
-    assert (set(next_round.bounds.values()), next_round.masked_round.parent_norms) == ({expected}, None)
+    genesis, config = create_config([1] * trainer_count, (16,), initial_bound=10.0)
+    round_ = MaskedArithmetic(genesis, config)
+    norms = dict(zip(round_.names, [1.0] * (liar_count + 1) + [false_norm] * liar_count, strict=False))
+    previous = replace(round_.parameters.masked_round, decided_norms=RoundNorms(tuple(norms.items()), 1.0))
+    config = replace(config, members=config.members[is_correct_trainer_removed:])
+    parameters = MaskedArithmetic(genesis, config, previous=previous).parameters
+    assert set(parameters.bounds.values()) == {2}
+    assert parameters.select_clip_factor(round_.names[1], 1.0) == 1
+
+
+def test_round_without_a_model_sets_the_baseline(first_round):
+    next_round = first_round.create_next(
+        decide_norms(first_round, create_norms(1)), has_model=False
+    ).parameters
+    assert (set(next_round.bounds.values()), next_round.masked_round.parent_norms) == ({8.0}, None)
 
 
 def test_context_depends_on_the_round_the_config_and_the_baseline(first_round):

@@ -80,21 +80,18 @@ def test_round_matches_the_specification():
     weights, sizes = [1, 2, 3, 50], (30_000, 40_000, 1_001)
     count, generator = sum(sizes), np.random.default_rng(0)
     parent = generator.normal(0, 0.02, count).astype(np.float32)
-    # The second tensor has a scale of 8, 1 and 4 in the three slices. The third is truncated.
-    parent[30_000], parent[69_999], parent[70_000:] = 4.5, -4, abs(parent[70_000:])
+    parent[30_000], parent[69_999] = 4.5, -4
     round_ = MaskedArithmetic(*create_config(weights, sizes), parent)
-    scales, is_truncated = np.ones(count, np.float32), np.arange(count) >= 70_000
-    scales[30_000:SLICE_ELEMENTS], scales[2 * SLICE_ELEMENTS : 70_000] = 8, 4
     bound, context, names = 0.01 * math.sqrt(count), round_.parameters.context, round_.names
     step, total, submissions = 50 * bound / 2**24, np.zeros(count, np.int64), {}
     for index, name in enumerate(names[1:], 1):
         update = round_.create_update(index, 0.02 if index == 1 else 0.005)
         submission = submissions[name] = round_.mask_update(name, update)
-        masking, delta = submission.masking, (update.astype(np.float64) - parent) / scales
+        masking, delta = submission.masking, update.astype(np.float64) - parent
         assert np.linalg.norm(delta) <= masking.norm < np.linalg.norm(delta) * (1 + 1 / 16)
         assert masking.clip_factor == min(1, bound / masking.norm)
         values = delta * (masking.clip_factor * weights[index] / step)
-        words = np.where(is_truncated, np.trunc(values), np.rint(values)).astype(np.int64)
+        words = np.rint(values).astype(np.int64)
         total += words
         seeds, secret = [], get_secret(name)
         for peer in names:
@@ -112,7 +109,7 @@ def test_round_matches_the_specification():
         values = total[row].astype(np.float32)
         divisor = max(np.float32(1), abs(values).max() / np.float32(32767))
         changes = np.trunc(values / divisor) * (divisor * np.float32(step / 55))
-        expected[row] = parent[row] + changes * scales[row]
+        expected[row] = parent[row] + changes
     assert abs(total).max() > 32767
     assert round_.compute_model(submissions).tobytes() == expected.tobytes()
 

@@ -97,12 +97,14 @@ def test_update_without_a_usable_norm_is_refused(round_, value):
         round_.mask_update(LIAR, np.concatenate([round_.parent[:-1], np.float32([value])]))
 
 
-def test_variances_stay_nonnegative():
-    parent = np.random.default_rng(0).uniform(0, 1e-3, 4096).astype(np.float32)
-    round_ = MaskedArithmetic(*create_config([1, 2, 3, 4], (4096,), initial_bound=64.0), parent)
-    update = np.zeros_like(parent)
+def test_large_value_of_the_parent_enlarges_no_update():
+    """A liar can grow one value in every round."""
+    parent = np.zeros(4096, np.float32)
+    parent[0] = 2.0**20
+    round_ = MaskedArithmetic(*create_config([1, 1, 1, 1], (4096,), initial_bound=1.0), parent)
+    update = parent + np.float32(2.0**18) * (np.arange(4096) == 1)
     model = round_.compute_model({name: round_.mask_update(name, update) for name in round_.names})
-    assert model.min() >= 0 and (model < parent).any()
+    assert np.linalg.norm(model - parent) == pytest.approx(1, rel=0.07)
 
 
 def test_largest_correct_sum_does_not_wrap():

@@ -14,8 +14,8 @@ from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.blobs import Blob, get_parts
 from fedvault.formats.spec import AdapterSpec, build_masked_header
 from fedvault.formats.statements import ExclusionReason
+from fedvault.masking.layout import SliceLayout
 from fedvault.masking.projection import project_each_slice
-from fedvault.masking.scales import SliceLayout
 from fedvault.masking.seeds import Mask
 from fedvault.masking.streams import Words, add_masks
 from fedvault.masking.sums import UnmaskedSlice, unmask_slice
@@ -87,7 +87,8 @@ class Workspace:
     """The slices of a round's updates, and their running sums. A slice's parent must be set first."""
 
     def __init__(self, spec: AdapterSpec, store: SliceStore, is_masked: bool = False) -> None:
-        self._store, self._is_masked, self._slice_layout = store, is_masked, SliceLayout(spec)
+        self._store, self._is_masked = store, is_masked
+        self._slice_layout = SliceLayout(spec.element_count)
         layout = PayloadLayout(spec)
         self._input_header = build_masked_header(layout.element_count) if is_masked else layout.header
         self._input_dtype = np.dtype("<u4") if is_masked else layout.dtype
@@ -225,9 +226,7 @@ class Workspace:
         total = self._complete_sum(index, formula.multipliers)
         if formula.expanded_masks is not None:
             total = total + formula.expanded_masks
-        return unmask_slice(
-            self._slice_layout, index, self._parents[index], total, formula.masks, formula.mean_step
-        )
+        return unmask_slice(index, self._parents[index], total, formula.masks, formula.mean_step)
 
     def compute_elements(self, index: int, formula: Formula) -> Array:
         parent = self._parents[index]

@@ -11,7 +11,7 @@ from fedvault.formats.requests import AnnounceUpdate
 from fedvault.formats.round_records import MaskedUpdateRecord
 from fedvault.formats.statements import MaskedProtection, Statement
 from fedvault.masking.bounds import round_norm
-from fedvault.masking.scales import SliceLayout
+from fedvault.masking.layout import SliceLayout
 from fedvault.masking.seeds import derive_seeds
 from fedvault.masking.sender import mask_update
 from fedvault.remote.inspectors import collect_approvals
@@ -41,7 +41,7 @@ class Trainer:
         if kind in (None, "revoking", "oversized", "false_announcement", "wrong_key"):
             payload = memoryview(bytearray(genesis.masked_shape.length))
             arguments = name, self._secret, parent + delta, parent, self._generator.bytes(32), payload
-            result = mask_update(parameters, SliceLayout(genesis.spec), *arguments)
+            result = mask_update(parameters, SliceLayout(genesis.spec.element_count), *arguments)
             return MaskedWords(None, payload, result.fingerprint, result.masking, result.seeds)
         seeds = derive_seeds(parameters, name, self._secret, self._generator.bytes(32))
         peers = [peer for peer in parameters.indexes if peer != name]
