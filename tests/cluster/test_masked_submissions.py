@@ -13,7 +13,7 @@ from fedvault.client.masked_updates import PinnedRound, build_round_payload
 from fedvault.masking.seeds import list_masks, negate_masks
 from fedvault.masking.streams import add_masks
 from fedvault.shards.fingerprints import compute_fingerprint
-from tests.cluster.governance_support import execute_proposal
+from tests.cluster.governance_support import create_inspector, execute_proposal
 from tests.cluster.harness import TIMEOUT, Cluster, copy_home, run_cli, wait_until, write_sliced_layout
 from tests.cluster.task_support import create_task
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
@@ -264,3 +264,47 @@ def test_pair_masks_are_prepared_during_training_and_only_used_in_their_round(cr
 
     assert submit_with_prepared_masks() == {1}
     assert submit_with_prepared_masks("--rollback", 0) == {len(cluster.members)}
+
+
+@pytest.mark.parametrize("first_task", ["plain", "default"])
+def test_no_adapter_is_uploaded_both_in_plaintext_and_masked(cluster, tmp_path, first_task):
+    """The first upload is never certified, and its round ends, so the ledger knows nothing of it."""
+    cluster.get_client().get_model().save(tmp_path)
+    create_task(cluster, "plain", "--privacy", "plaintext", model=tmp_path)
+    second_task = "default" if first_task == "plain" else "plain"
+    first, second = (cluster.get_client(MEMBER, task) for task in (first_task, second_task))
+    update = cluster.create_update(MEMBER, 7)
+    submit_until_uploaded(first, update, parent=first.get_model())
+    execute_proposal(cluster, "--task", first_task, "--rollback", 0)
+
+    def assert_refused(tensors, relation):
+        parent = second.get_model()
+        with (
+            mock.patch("fedvault.client.signed_updates.send_shard") as send_shard,
+            pytest.raises(RefusedError, match=f"update {relation} one that this home has uploaded") as caught,
+        ):
+            second.submit_update(tensors, parent=parent, timeout=TIMEOUT)
+        assert caught.value.code == "replay" and not send_shard.called
+
+    assert_refused(update, "equals")
+    assert_refused({name: values * (1 + 2**-20) for name, values in update.items()}, "nearly equals")
+    assert len(cluster.run_round(task=second_task).manifest.inputs) == len(cluster.members)
+    assert_refused(update, "equals")
+    assert first.submit_update(update, parent=first.get_model(), timeout=TIMEOUT).round_number == 2
+
+
+def test_stale_head_starts_no_plaintext_upload_once_the_task_is_masked(create_cluster):
+    cluster = create_cluster()
+    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
+    parent, ledger = client.get_model(), client.session.ledger
+    stale_heads, wait_for_head = [client.run(ledger.read_barrier(), TIMEOUT)], ledger.wait_for_head
+    execute_proposal(cluster, "--add", create_inspector(cluster, "notary"), "--privacy", "masked")
+    cluster.start()
+    execute_proposal(cluster, "--rollback", 0)
+
+    async def ask_lagging_validator_first(*arguments, **options):
+        return stale_heads.pop() if stale_heads else await wait_for_head(*arguments, **options)
+
+    with mock.patch.object(ledger, "wait_for_head", ask_lagging_validator_first):
+        assert client.submit_update(update, parent=parent, timeout=TIMEOUT).round_number == 2
+    assert [path.suffix for path in cluster.get_home(MEMBER).glob("training/*/uploads/*")] == [".masked"]

@@ -18,6 +18,7 @@ from fedvault.adapters.writer import save_adapter
 from fedvault.client.sketches import compute_sketch
 from fedvault.formats.encoding import encode
 from fedvault.formats.requests import ReadBarrier
+from fedvault.home.privacy_log import PrivacyLog
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from fedvault.shards.fingerprints import compute_fingerprint
@@ -103,6 +104,24 @@ def test_pending_update_that_is_refused_yields_the_round(cluster):
     assert certificate.fingerprint == compute_fingerprint(get_payload(cluster, second)).hex()
 
 
+def test_refusal_removes_only_the_refused_update_from_the_outbox(cluster):
+    client, home = cluster.get_client(MEMBER), cluster.get_home(MEMBER)
+    first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
+    submit_until_uploaded(client, first, 1)
+    with pytest.raises(RefusedError, match="not open yet"):
+        client.submit_update(second, 2, timeout=TIMEOUT)
+    assert len(list_outbox_files(home)) == 1
+    refusal = RefusedError("test", "unauthorized")
+    with (
+        mock.patch("fedvault.client.submission.reserve_at_validators", side_effect=refusal),
+        mock.patch("fedvault.client.signed_updates.SignedUpdate.is_stored", True),
+        pytest.raises(RefusedError, match="test"),
+    ):
+        client.submit_update(first, 1, timeout=TIMEOUT)
+    certificate = client.submit_update(second, 1, timeout=TIMEOUT)
+    assert certificate.fingerprint == compute_fingerprint(get_payload(cluster, second)).hex()
+
+
 def test_simultaneous_calls_with_different_adapters_save_one_of_them(cluster):
     updates = [cluster.create_update(MEMBER, seed) for seed in range(2 * MAX_UNCERTIFIED_SHARDS_PER_MEMBER)]
 
@@ -127,7 +146,7 @@ def test_power_loss_after_the_signature_loses_no_record_of_the_update(tmp_path):
         parent, update = cluster.get_client().get_model(), cluster.create_update(MEMBER, 1)
 
         def read_records():
-            patterns = "outbox/*/*", "signed/*/*", "training/*/sketches/*"
+            patterns = "outbox/*/*", "signed/*/*", "training/*/sketches/*", "training/*/uploads/*"
             return [path.read_bytes() for pattern in patterns for path in home.glob(pattern)]
 
         def cut_power(record):
@@ -143,7 +162,7 @@ def test_power_loss_after_the_signature_loses_no_record_of_the_update(tmp_path):
         ):
             client.submit_update(update, parent=parent, timeout=TIMEOUT)
         volume.restore_power()
-        assert read_records() == expected and len(expected) == 3
+        assert read_records() == expected and len(expected) == 4
         with Client(home) as client:
             certificate = client.finish_update(parent, timeout=TIMEOUT)
         assert certificate.fingerprint == compute_fingerprint(get_payload(cluster, update)).hex()
@@ -165,7 +184,8 @@ def test_failed_sync_in_the_home_stops_the_submission_before_its_signature(clust
     assert client.submit_update(update, 1, timeout=TIMEOUT).round_number == 1
 
 
-def test_ordinary_submission_needs_no_read_barrier(cluster):
+def test_masked_submission_needs_no_read_barrier(create_cluster):
+    cluster = create_cluster(aggregation={"privacy": "masked"})
     client, call, requests = cluster.get_client(MEMBER), ConnectionPool.call, []
     parent, update = client.get_model(), cluster.create_update(MEMBER, 1)
 
@@ -178,7 +198,8 @@ def test_ordinary_submission_needs_no_read_barrier(cluster):
     assert requests and ReadBarrier() not in requests
 
 
-def test_stale_head_does_not_select_an_ended_round_of_the_same_parent(cluster):
+def test_stale_head_does_not_select_an_ended_round_of_the_same_parent(create_cluster):
+    cluster = create_cluster(aggregation={"privacy": "masked"})
     client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
     parent, ledger = client.get_model(), client.session.ledger
     stale_heads, wait_for_head = [client.run(ledger.read_barrier(), TIMEOUT)], ledger.wait_for_head
@@ -273,6 +294,9 @@ def test_sketch_of_release_0_3_still_refuses_a_near_copy(cluster):
     execute_proposal(cluster, "--rollback", 0)
     refusal = get_refusal(cluster.get_client(MEMBER), create_near_copy(update), parent)
     assert "nearly equals that of round 1" in str(refusal) and not list(directory.glob("sketch-*"))
+    assert PrivacyLog(cluster.get_client(MEMBER).home, "masked").has_other_privacy(
+        compute_fingerprint(payload)
+    )
 
 
 def test_sketch_has_the_values_of_release_0_3():

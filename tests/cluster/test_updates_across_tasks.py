@@ -14,8 +14,8 @@ from fedvault import Client, RefusedError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
 from fedvault.client import submission
-from fedvault.client.near_copies import NearCopyCheck
 from fedvault.formats.requests import FingerprintQuery, GetEpochProof, ReadShard, RunQuery
+from fedvault.home.sketch_log import SketchLog
 from fedvault.network.pool import ConnectionPool
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, copy_home
@@ -108,17 +108,17 @@ def test_near_copy_in_a_task_created_during_the_upload_is_refused(cluster, tmp_p
 
 
 def test_one_of_two_simultaneous_near_copies_is_saved(cluster, tmp_path):
-    """Both calls find no sketch before their uploads, and then add theirs at once."""
+    """Both calls have computed their sketches before either adds its own."""
     updates, barrier = create_near_copies(cluster, tmp_path), threading.Barrier(2, timeout=TIMEOUT)
+    add_entry, started = SketchLog.add_entry, set()
 
-    def find_no_candidate(check):
-        barrier.wait()
-        return False
+    def add_at_once(log, entry, compared):
+        if entry not in started:
+            started.add(entry)
+            barrier.wait()
+        return add_entry(log, entry, compared)
 
-    with (
-        mock.patch.object(NearCopyCheck, "has_candidates", find_no_candidate),
-        ThreadPoolExecutor() as executor,
-    ):
+    with mock.patch.object(SketchLog, "add_entry", add_at_once), ThreadPoolExecutor() as executor:
         futures = {
             task: executor.submit(submit_update, cluster, task, tensors)
             for task, tensors in zip(("default", "second"), updates, strict=True)

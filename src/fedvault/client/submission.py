@@ -247,9 +247,7 @@ class Submission:
             await check_named_parents(session, head, update)
             if head.state.masked_round is None:
                 await check_range(session, head.state.round, update)
-        if near_copies.has_candidates():
-            # Each refused upload would use up a part of the member's quota on the nodes.
-            await near_copies.record_update()
+        await near_copies.check_before_upload()
         assert head.state.round.parent is not None
         header = OutboxHeader(
             update.fingerprint, head.state.round.parent.fingerprint, update.origin.reference
@@ -266,8 +264,8 @@ class Submission:
         if not self._pending_error and (pending := await self._find_pending_update()):
             await self._submit_pending_update(pending)
             return None
-        near_copies = NearCopyCheck(session, head.state.round, update)
-        async with start_tasks(encode_update(session, head, update, PinnedRound.from_head(head))) as (task,):
+        near_copies = NearCopyCheck(session, pinned := PinnedRound.from_head(head), update)
+        async with start_tasks(encode_update(session, head, update, pinned)) as (task,):
             header, encoded = await self._check_and_write_outbox(near_copies), await task
         reservation = read_reservation(session.home, self.round_id)
         if reservation and reservation.fingerprint != encoded.statement.fingerprint:
@@ -400,6 +398,8 @@ async def _read_head(session: Session, origin: Origin, may_be_provisional: bool)
     # One validator's head may precede a rotation, and would then select the replaced secret.
     has_one_secret = len(session.home.load_secrets("decryption")) <= 1
     may_be_provisional &= session.is_task_named or origin.parent_task is not None
+    # A plaintext upload would disclose an update that a later round of the same parent masks.
+    may_be_provisional &= ledger.head.state.masked_round is not None
     has_fixed_round = origin.round_number is not None or origin.max_round is not None
     with suppress(TimeoutError):
         if has_one_secret and (may_be_provisional or has_fixed_round):

@@ -30,7 +30,7 @@ class _UncheckedSubmission(Submission):
         encoded = await encode_update(self.session, self.head, self.update, pinned)
         # These records keep a later checked submission from conflicting with this one, or repeating it.
         reserve_round(self.session.home, self.round_id, encoded.statement.fingerprint)
-        await NearCopyCheck(self.session, pinned.state, self.update).record_durably(skips_checks=True)
+        await NearCopyCheck(self.session, pinned, self.update).record_durably(skips_checks=True)
         return SignedUpdate(self.session, self.head, encoded)
 
     async def sync_home(self) -> None:

@@ -15,6 +15,7 @@ from fedvault.formats.encoding import Buffer, Digest, Struct, Unsigned, decode
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, build_round_id, parse_round_id, split_round_id
 from fedvault.home.directory import Home
 from fedvault.home.outbox import OutboxFile, OutboxHeader
+from fedvault.home.privacy_log import PrivacyLog
 from fedvault.home.signing_log import list_reservations, read_reservation, replace_reservation
 from fedvault.home.sketch_log import SKETCH_BYTES, SketchEntry, SketchLog
 from fedvault.runtime.locks import POLL_INTERVAL_SECONDS
@@ -70,12 +71,22 @@ def _convert_sketches(home: Home, directory: Path) -> None:
             time.sleep(POLL_INTERVAL_SECONDS)
 
 
+def _record_plaintext_uploads(home: Home, sketch_paths: list[Path]) -> None:
+    """Release 0.3 wrote a sketch before each upload, also one without a reservation."""
+    log = PrivacyLog(home, "plaintext")
+    for path in sketch_paths:
+        with suppress(ValueError):
+            log.add_upload(bytes.fromhex(path.name.removeprefix("sketch-")))
+    log.sync()
+
+
 def convert_submission_files(home: Home) -> None:
     consortium = home.genesis.consortium_id.hex()[:16]
     directory, prefix = home.directory / "training" / consortium, f"request-{consortium}-"
     try:
         if sketch_paths := list(directory.glob("sketch-*")):
             _convert_sketches(home, directory)
+            _record_plaintext_uploads(home, sketch_paths)
         for path in (*sketch_paths, *directory.glob("repeated-upload-*")):
             path.unlink(missing_ok=True)
         # Another process may convert a file first.
