@@ -20,10 +20,14 @@ one parent, it compared every pair of a member's updates.
    two simultaneous calls. It is held only to read and append. The ledger is asked only after a match, whether that earlier
    update is or can become an input. Without that query, a late update would block its own retraining.
 
-The outbox file is the only one about a pending update. What remains besides it is history: the reservation, the sketches, the last
+4. **No adapter is uploaded both in plaintext and masked.** A model that tested the privacy resubmitted a late plaintext update to a masked
+   round, whose former readers subtracted it from the sum. The ledger never saw that upload, so the home records each adapter's privacy, for
+   any parent, and applies it to near copies from the same parent. A plaintext upload discloses at once, so its records are durable before it.
+
+The outbox file is the only one about a pending update. What remains besides it is history: the reservation, the sketches, each adapter's privacy, the last
 uploaded and saved round, and the parents that refused calls have named.
 
-If the parent has sketches of other rounds, the comparison precedes the upload. Otherwise it runs beside it. A node takes four
+In a plaintext round, or if the parent has sketches of other rounds, the comparison precedes the upload. Otherwise it runs beside it. A node takes four
 uncertified shards of a member, so four refusals after an upload would lock the member out.
 
 An update that is signed but has no outbox file, as in a home of 0.3, is still read back from its holders unless it is masked.
@@ -40,7 +44,7 @@ Fifteen tasks on one parent, 5 members, 8 kB, 3 cores of a busy machine, one run
 The rest of round 1's difference is mostly the members' CPU time, 11 s against 6. Their processes are new in that round, which is the
 likely cause; it was not measured apart.
 
-The change added 964 lines of source and removed 1,133. Of the new ones, 119 convert the files of 0.3, and 40 check the range.
+These figures precede rule 4. Rules 1 to 3 added 964 lines of source and removed 1,133. Of the new ones, 119 convert the files of 0.3, and 40 check the range.
 
 ## What became weaker
 

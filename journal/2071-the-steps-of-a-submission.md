@@ -1,4 +1,4 @@
-# 2071. A submission has five round trips, and prepares its masks during training
+# 2071. A masked submission has five round trips, and prepares its masks during training
 
 ## Problem
 
@@ -19,6 +19,10 @@ count as one. To count syncs, each `fsync` of every process waits 200 ms; SQLite
 | Now, but the home reserves after the validators | 875 / 877 / 877 | 1,876 / 2,277 / 3,733 |
 
 The least times give 5 round trips instead of 7, and 8 syncs instead of 14. A busy validator adds one or two syncs.
+
+These runs were plaintext. Since then, rule 4 of [2070](2070-one-outbox-file.md) has given a plaintext submission two syncs before its
+upload, and its first read barrier back: a stale head could make it upload in plaintext what a later round masks. So the figures now hold
+only for masked rounds, whose inspection runs beside the upload. They were not measured again.
 
 ## Changes
 

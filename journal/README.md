@@ -22,6 +22,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2030 One approvals rule](2030-one-approvals-rule.md) | A proposal that adds a grant to a task, or changes its trainers, needs two thirds of its participants. | Holds |
 | [2050 An inspector expands in processes](2050-an-inspector-expands-in-processes.md) | Worker processes take the oldest update's jobs first. Threads were 8 times slower. | Holds |
 | [2051 What an inspector stores](2051-what-an-inspector-stores.md) | One append-only file for each round has its seeds, challenges and release. | Holds |
+| [2070 One outbox file](2070-one-outbox-file.md) | Every call sends the round's first adapter, and near copies are found in the home's own sketches. | Holds |
+| [2071 The steps of a submission](2071-the-steps-of-a-submission.md) | No read barrier, the home's syncs beside the network, and pair masks during training. | Holds |
 | [2150 One rule for optimizers](2150-one-rule-for-optimizers.md) | Adam, AdamW and SGD keep their state, and any other optimizer is rebuilt or refused. Nothing searches the user's process. | Holds |
 | [2151 The base config, and other reports](2151-the-base-config-and-other-reports.md) | The spec pins the base model's `config.json`, and no transfer is cancelled before `timeout`. | Holds |
 | [2152 Masked learning](2152-masked-learning.md) | 40 unequal members end within 0.001% of FedAvg. A dominant member is clipped during a warm-up. | Holds |
@@ -463,10 +465,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [755](755-trash-on-a-read-only-disk.md) | A read-only directory of release 0.1 ended its node at each start | Holds |
 | [756](756-truncated-output.md) | A command truncated its output, and exited with 0 | Holds |
 | [760](760-stale-receipts.md) | A receipt can be older than its node's disk | Holds |
-| [761](761-retries-and-the-upload-quota.md) | Retries used up the quota of uncertified shards | Holds |
-| [762](762-reservation-after-the-upload.md) | A failed upload bound the member to its adapter | Holds |
+| [761](761-retries-and-the-upload-quota.md) | Retries used up the quota of uncertified shards | Superseded by [2070](2070-one-outbox-file.md) |
+| [762](762-reservation-after-the-upload.md) | A failed upload bound the member to its adapter | Revised by [2070](2070-one-outbox-file.md) (the outbox) |
 | [763](763-retry-of-a-withdrawn-update.md) | A retry reported the wrong result | Holds |
-| [764](764-near-copy-check-without-its-input.md) | The near-copy check passed whatever it could not read | Holds |
+| [764](764-near-copy-check-without-its-input.md) | The near-copy check passed whatever it could not read | Superseded by [2070](2070-one-outbox-file.md) |
 | [765](765-untrained-adapter.md) | `submit` certified the untrained global model | Holds |
 | [766](766-parent-without-a-quorum.md) | `wait_for_parent` relied on one validator | Holds |
 | [767](767-key-rotation-during-a-report.md) | A key rotation failed `report_metrics` | Holds |
@@ -554,7 +556,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [961](961-skip-checks-and-version-1.md) | `skip_checks` repeated an update of release 0.1 | Holds |
 | [962](962-a-decided-input-is-lost.md) | A round waited without end for a decided input | Holds |
 | [963](963-a-decided-round-without-its-key-or-code.md) | A decided round waited for replaced aggregators, or for a replaced code | Holds |
-| [964](964-simultaneous-near-copies.md) | Two simultaneous submissions saved near copies in two tasks | Holds |
+| [964](964-simultaneous-near-copies.md) | Two simultaneous submissions saved near copies in two tasks | Superseded by [2070](2070-one-outbox-file.md) |
 | [965](965-a-negated-update.md) | A negated update still cancels two correct ones | Holds |
 | [966](966-the-timeout-after-an-outage.md) | A short outage delayed a round with a lost input by 300 s | Holds |
 | [967](967-false-exclusions.md) | No audit can refute an exclusion as `unreadable` | Holds |
@@ -573,7 +575,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1001](1001-submissions-that-stay-open.md) | Three submissions that stay open | Holds |
 | [1002](1002-resume-within-a-stream.md) | A resume within a stream submitted a fraction of the round | Holds |
 | [1003](1003-evaluation-after-a-schedule-free-run.md) | An evaluation after a schedule-free run replaced the final model | Holds |
-| [1004](1004-second-request-after-lost-reservations.md) | A correct member could sign two requests for a round | Holds |
+| [1004](1004-second-request-after-lost-reservations.md) | A correct member could sign two requests for a round | Revised by [2070](2070-one-outbox-file.md) (the outbox) |
 | [1005](1005-certificate-of-a-revoked-update.md) | A copy of a home got the certificate of a revoked update | Holds |
 | [1006](1006-untrained-16-bit-adapter.md) | A 16-bit task saved an untrained adapter | Holds |
 | [1007](1007-closed-standard-streams.md) | False exit statuses with closed standard streams | Holds |
@@ -599,7 +601,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1052](1052-one-error-for-a-full-spill-disk.md) | A full spill disk logged unawaited task errors | Holds |
 | [1053](1053-updates-with-a-shape-that-a-liar-chose.md) | The read of an update of 0 bytes raised a bare `OSError` | Holds |
 | [1054](1054-client-reads-continue-after-a-failure.md) | A client's read started again after each connection reset | Holds |
-| [1055](1055-kept-update-after-its-round.md) | A kept update stayed in the home after its round | Holds |
+| [1055](1055-kept-update-after-its-round.md) | A kept update stayed in the home after its round | Superseded by [2070](2070-one-outbox-file.md) |
 | [1056](1056-erasure-of-uncertified-uploads.md) | An erasure left the shards of an interrupted upload | Holds |
 | [1057](1057-early-reinstatement.md) | No update was saved while returned nodes waited for their reinstatement | Holds |
 | [1070](1070-second-reading-after-the-last-fixes.md) | A second reading of the tests after the last fixes | Holds |
@@ -607,7 +609,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1072](1072-a-conflict-without-evidence.md) | A conflict without evidence | Holds |
 | [1080](1080-quantized-conv1d.md) | An unchanged GPT-2 base in 4 or 8 bits was refused | Holds |
 | [1081](1081-parent-trained-in-place.md) | A 16-bit update that was trained in place was refused as untrained | Holds |
-| [1082](1082-near-copies-at-a-retry.md) | One home still saved near copies in two tasks | Holds |
+| [1082](1082-near-copies-at-a-retry.md) | One home still saved near copies in two tasks | Superseded by [2070](2070-one-outbox-file.md) |
 | [1083](1083-hooks-of-two-threads.md) | Two Flower clients in one process slowed down, and then crashed | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1084](1084-registries-of-bitsandbytes.md) | A process's second Trainer with 8-bit Adam was refused | Holds |
 | [1085](1085-help-into-a-closed-pipe.md) | `--help` and `--version` exited with 1 into a closed pipe | Holds |
@@ -618,7 +620,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1100](1100-audit-omitted-the-exclusion-that-ended-a-round.md) | The audit omitted the exclusion that ended a round | Holds |
 | [1101](1101-copies-of-updates-of-release-0-2.md) | Exact copies of updates of release 0.2 were accepted | Holds |
 | [1102](1102-history-checker-and-aborted-rounds.md) | The history checker knew too few ends of a round | Holds |
-| [1103](1103-near-copy-check-waited-for-holders.md) | The near-copy check waited for holders that were down | Holds |
+| [1103](1103-near-copy-check-waited-for-holders.md) | The near-copy check waited for holders that were down | Superseded by [2070](2070-one-outbox-file.md) |
 | [1120](1120-disk-emptied-under-a-running-node.md) | A disk that was emptied under a running node kept its receipts | Holds |
 | [1121](1121-exhausted-empty-starts.md) | A node's 17th empty start left it recovering | Holds |
 | [1122](1122-erasure-during-an-open-round.md) | An erasure leaves an interrupted upload until its round ends | Holds |
@@ -656,7 +658,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1320](1320-copies-of-the-weights-in-wrappers.md) | Copies of the weights in optimizer wrappers | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1321](1321-state-that-a-constructor-creates.md) | State that a constructor creates | Holds |
 | [1322](1322-a-plan-in-the-scripts-arguments.md) | A plan stayed in the script's arguments | Holds |
-| [1323](1323-the-radius-of-a-near-copy-with-momentum.md) | The radius of a near copy with momentum | Holds |
+| [1323](1323-the-radius-of-a-near-copy-with-momentum.md) | The radius of a near copy with momentum | Superseded by [2070](2070-one-outbox-file.md) |
 | [1324](1324-refusals-that-ended-a-script.md) | Two refusals that ended a script | Holds |
 | [1325](1325-a-checksum-for-pending-updates.md) | A checksum for pending updates | Holds |
 | [1340](1340-slow-links-and-model-pulls.md) | On slow aggregator links, a decided round never ended | Holds |
@@ -676,7 +678,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1411](1411-new-voters-ended-an-auditors-approval.md) | New voters ended the approval of an auditor of version 2 | Holds |
 | [1400](1400-a-lost-region-stayed-unrepaired.md) | A lost region stayed unrepaired in a small store | Holds |
 | [1401](1401-many-tasks-with-one-parent.md) | Tasks with one parent finished no round | Holds |
-| [1412](1412-a-refused-near-copy-kept-its-reservation.md) | A refused near copy kept its reservation | Holds |
+| [1412](1412-a-refused-near-copy-kept-its-reservation.md) | A refused near copy kept its reservation | Superseded by [2070](2070-one-outbox-file.md) |
 | [1413](1413-participants-of-a-small-task-block-a-suspension.md) | The participants of a small task can block a suspension | Holds |
 | [1420](1420-flattened-copies-and-master-weights.md) | Flattened copies, master weights, and copies under other keys | Holds |
 | [1421](1421-optimizers-that-flower-crashed-or-slowed.md) | Optimizers that the Flower integration crashed or slowed | Superseded by [2150](2150-one-rule-for-optimizers.md) |
@@ -685,20 +687,20 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1440](1440-spare-nodes-and-slow-links.md) | On slow aggregator links, every spare node pulled a shard | Holds |
 | [1441](1441-a-liar-certified-the-right-model.md) | A test's liar certified the right model too early | Holds |
 | [1450](1450-second-reading-after-1380.md) | A second reading of the tests after 1380 | Holds |
-| [1423](1423-a-near-copy-under-another-momentum.md) | A near copy under another momentum | Holds |
+| [1423](1423-a-near-copy-under-another-momentum.md) | A near copy under another momentum | Superseded by [2070](2070-one-outbox-file.md) |
 | [1425](1425-a-test-that-also-lost-the-parent.md) | A test that also lost the parent | Holds |
 | [1470](1470-keys-of-a-future-reader.md) | The validators replaced the keys of a future reader | Holds |
 | [1471](1471-lost-admin-key-in-a-task-of-two.md) | The runbook for a lost admin key needed that key in a task of two | Holds |
 | [1480](1480-the-second-flower-call-got-the-full-time.md) | The second Flower call got the full time | Superseded by [2150](2150-one-rule-for-optimizers.md) |
-| [1481](1481-two-near-copies-refused-each-other.md) | Two near copies refused each other at every retry | Holds |
+| [1481](1481-two-near-copies-refused-each-other.md) | Two near copies refused each other at every retry | Superseded by [2070](2070-one-outbox-file.md) |
 | [1460](1460-an-unreachable-node-exhausted-its-budget.md) | An unreachable node exhausted its budget of state changes | Holds |
 | [1308](1308-tests-that-exceeded-the-task-limit.md) | A module's tests exceeded the limit of 16 tasks | Holds |
 | [1309](1309-checks-after-the-third-fixes.md) | Checks after the fixes of entries 1200 to 1481 | Holds |
 | [1520](1520-withheld-model-from-relays.md) | A reinstated auditor read a withheld task's last model | Holds |
 | [1561](1561-erasure-deleted-shards-of-lost-blocks.md) | An erasure deleted the shards of another update, whose block a recovery had lost | Holds |
-| [1562](1562-near-copy-without-the-previous-model.md) | Repeated training passed if the model of its momentum term was unreadable | Holds |
+| [1562](1562-near-copy-without-the-previous-model.md) | Repeated training passed if the model of its momentum term was unreadable | Superseded by [2070](2070-one-outbox-file.md) |
 | [1563](1563-pending-updates-of-release-0-2.md) | A damaged pending update of release 0.2 was certified | Holds |
-| [1564](1564-third-copy-replaces-a-registration.md) | A third copy of a home hides a registered upload | Holds |
+| [1564](1564-third-copy-replaces-a-registration.md) | A third copy of a home hides a registered upload | Superseded by [2070](2070-one-outbox-file.md) |
 | [1540](1540-flower-training-without-a-torch-optimizer.md) | Flower training without a torch optimizer | Superseded by [2150](2150-one-rule-for-optimizers.md) |
 | [1541](1541-master-weights-and-a-rescaled-result.md) | Master weights and a rescaled result | Holds |
 | [1542](1542-objects-that-gc-freeze-hid.md) | Objects that gc.freeze hid | Superseded by [2150](2150-one-rule-for-optimizers.md) |
@@ -752,7 +754,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1604](1604-a-waiting-submission-ignored-new-room.md) | A submission that waited for a reinstatement ignored other room | Holds |
 | [1605](1605-a-key-that-became-text.md) | A history key whose type became TEXT hid rows | Holds |
 | [1672](1672-a-server-that-remembers-an-abandoned-epoch.md) | A server that remembers an abandoned epoch blocks submissions | Holds |
-| [1685](1685-many-tasks-on-one-parent-stall.md) | Many tasks on one parent stall in round 1 | Holds |
+| [1685](1685-many-tasks-on-one-parent-stall.md) | Many tasks on one parent stall in round 1 | Superseded by [2070](2070-one-outbox-file.md) |
 | [1680](1680-refusals-of-an-outdated-move.md) | Refusals of an outdated move gave a former reader shards | Holds |
 | [1681](1681-a-free-slot-of-the-repairers-member.md) | A free slot of the repairer's member does not precede a former reader | Holds |
 | [1606](1606-a-restore-replaced-linked-keys.md) | A restore replaced links to newer keys | Holds |

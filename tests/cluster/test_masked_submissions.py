@@ -13,7 +13,7 @@ from fedvault.client.masked_updates import PinnedRound, build_round_payload
 from fedvault.masking.seeds import list_masks, negate_masks
 from fedvault.masking.streams import add_masks
 from fedvault.shards.fingerprints import compute_fingerprint
-from tests.cluster.governance_support import create_inspector, execute_proposal
+from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, Cluster, copy_home, run_cli, wait_until, write_sliced_layout
 from tests.cluster.task_support import create_task
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
@@ -293,18 +293,21 @@ def test_no_adapter_is_uploaded_both_in_plaintext_and_masked(cluster, tmp_path, 
     assert first.submit_update(update, parent=first.get_model(), timeout=TIMEOUT).round_number == 2
 
 
-def test_stale_head_starts_no_plaintext_upload_once_the_task_is_masked(create_cluster):
-    cluster = create_cluster()
-    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
-    parent, ledger = client.get_model(), client.session.ledger
+def test_stale_head_starts_no_plaintext_upload_once_the_task_is_masked(cluster):
+    parent = create_task(cluster, "plain", "--privacy", "plaintext")
+    client, update = cluster.get_client(MEMBER, "plain"), cluster.create_update(MEMBER, 1, parent)
+    ledger = client.session.ledger
     stale_heads, wait_for_head = [client.run(ledger.read_barrier(), TIMEOUT)], ledger.wait_for_head
-    execute_proposal(cluster, "--add", create_inspector(cluster, "notary"), "--privacy", "masked")
-    cluster.start()
-    execute_proposal(cluster, "--rollback", 0)
+    execute_proposal(cluster, "--task", "plain", "--privacy", "masked")
+    execute_proposal(cluster, "--task", "plain", "--rollback", 0)
 
     async def ask_lagging_validator_first(*arguments, **options):
         return stale_heads.pop() if stale_heads else await wait_for_head(*arguments, **options)
 
-    with mock.patch.object(ledger, "wait_for_head", ask_lagging_validator_first):
+    with (
+        mock.patch.object(ledger, "wait_for_head", ask_lagging_validator_first),
+        # A member of several tasks always starts with a read barrier.
+        mock.patch("fedvault.client.submission.has_other_tasks", return_value=False),
+    ):
         assert client.submit_update(update, parent=parent, timeout=TIMEOUT).round_number == 2
     assert [path.suffix for path in cluster.get_home(MEMBER).glob("training/*/uploads/*")] == [".masked"]
