@@ -14,7 +14,7 @@ from fedvault.formats.statements import Manifest, StoredModel
 from fedvault.ledger.heads import Head
 from fedvault.remote.new_models import download_model, fetch_model_table
 from fedvault.remote.transfers import MIN_TRANSFER_BYTES_PER_SECOND
-from fedvault.runtime.tasks import cancel_tasks, set_stage, start_tasks
+from fedvault.runtime.tasks import cancel_tasks, run_without_stage, set_stage, start_tasks
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.hashes import VerifiedTable
@@ -62,28 +62,32 @@ class EarlyDownload:
             session.downloads, routes, name, partial(self._fetch_table, head), is_computed=is_computed
         )
 
-    async def _load_parent(self, head: Head) -> memoryview | None:
-        state = head.state
+    async def _load_parent(self) -> memoryview | None:
+        """Return the parent of a masked round if the home has it. This work is done while the round is open."""
+        session, state = self._session, self._session.ledger.head.state
+        if state.round.number < self._round_number:
+            state = (await session.ledger.wait_for_head(min_round=self._round_number)).state
         if state.round.number != self._round_number or not (state.masked_round and state.round.parent):
             return None
-        # numpy takes 0.1 s to import, which a command spends while the round is open.
-        import_module("fedvault.remote.model_deltas")
-        return await self._session.model_cache.load_model(state.round.parent.fingerprint)
+        if parent := await session.model_cache.load_model(state.round.parent.fingerprint):
+            # numpy takes 0.1 s to import, and the first touch of the model's pages as long as its arithmetic.
+            import_module("fedvault.remote.model_deltas")
+            await asyncio.to_thread(session.buffers.preallocate_buffer, len(parent))
+        return parent
 
     async def _download_decided_model(self) -> memoryview | None:
         session, ledger, number = self._session, self._session.ledger, self._round_number
         is_pending = ledger.head.state.round.number <= number
         async with (
             start_tasks(*([session.connect_model_sources()] if is_pending else [])),
-            start_tasks(self._load_parent(ledger.head)) as (parent_read,),
+            start_tasks(run_without_stage(self._load_parent())) as (parent_read,),
         ):
             wait = ledger.wait_for_head(decided_round=number)
             head = await wait_with_progress(ledger, f"round {number} to end", wait)
             if head.state.round.number != number:
                 return None
             session.outcomes.record_closed_round(head.state.round)
-            # The first head may have been of an earlier round.
-            parent = await parent_read or await self._load_parent(head)
+            parent = await parent_read
         # The round's revocations would otherwise cost two round trips after the certificate.
         async with start_tasks(session.ancestries.refresh(head)):
             set_stage(f"waiting for the aggregators to attest the model of round {number}")
