@@ -67,8 +67,8 @@ Holders and members share the same full links, so whatever the certificate gains
 
 The bytes on the slowest machines. **An 8-bit delta** took 0.98 instead of 1.40 s, and the holders 0.60 instead of 1.12 s. It changes the model's arithmetic, so it needs a learning test first.
 
-**Certifying before the shards are stored** was not built. Without any holder's traffic, the last member took 1.34 instead of 1.40 s. The certificate would come about 0.7 s earlier, by the table above, which the median member would gain in part.
-The last member would gain only what its download is shorter than today's certificate. That becomes worthwhile with an 8-bit delta, or with links that are not the limit. It would need:
+**Certifying before the shards are stored** was not built. Without any holder's traffic, the last member took 1.34 instead of 1.40 s. I estimate that the certificate would come 0.7 s earlier, of which the median member would gain a part.
+The last member gains nothing more while its download ends after the certificate. That becomes worthwhile with an 8-bit delta, or with links that are not the limit. It would need:
 
 1. A model record without receipts, which opens the next round, and a later record that adds the holders.
 2. Each committee member writes its slices durably before it attests them, and serves them until that later record.

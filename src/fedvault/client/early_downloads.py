@@ -63,7 +63,7 @@ class EarlyDownload:
         )
 
     async def _load_parent(self) -> memoryview | None:
-        """Return the parent of a masked round if the home has it. This work is done while the round is open."""
+        """Return the parent of a masked round if the home has it. This runs while the round is open."""
         session, state = self._session, self._session.ledger.head.state
         if state.round.number < self._round_number:
             state = (await session.ledger.wait_for_head(min_round=self._round_number)).state
