@@ -24,6 +24,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2051 What an inspector stores](2051-what-an-inspector-stores.md) | One append-only file for each round has its seeds, challenges and release. | Holds |
 | [2070 One outbox file](2070-one-outbox-file.md) | Every call sends the round's first adapter, and near copies are found in the home's own sketches. | Holds |
 | [2071 The steps of a submission](2071-the-steps-of-a-submission.md) | No read barrier, the home's syncs beside the network, and pair masks during training. | Holds |
+| [2110 The model delta](2110-the-model-delta.md) | A member verifies a delta by the slice that it gives. A home keeps each task's parent in a file that every read verifies. | Holds |
+| [2111 The end of a masked round](2111-the-end-of-a-masked-round.md) | Members avoid the aggregators that compute last. A model is still stored before it is certified. | Holds |
 | [2150 One rule for optimizers](2150-one-rule-for-optimizers.md) | Adam, AdamW and SGD keep their state, and any other optimizer is rebuilt or refused. Nothing searches the user's process. | Holds |
 | [2151 The base config, and other reports](2151-the-base-config-and-other-reports.md) | The spec pins the base model's `config.json`, and no transfer is cancelled before `timeout`. | Holds |
 | [2152 Masked learning](2152-masked-learning.md) | 40 unequal members end within 0.001% of FedAvg. A dominant member is clipped during a warm-up. | Holds |
@@ -160,7 +162,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [681 Hedging by progress](681-hedging-by-progress.md) | A transfer is late if a duplicate would overtake it. Duplicates still feed an overload with 1,000 trainers. | Holds |
 | [682 Figures on stock hosts](682-figures-on-stock-hosts.md) | Close-to-model is half of 0.2's, but 10 s. 1,000 trainers complete their rounds. Most goals are missed. | Holds |
 | [178 Model distribution](178-model-distribution.md) | Members read slices through one relay hop while the holders pull their shards. | Revised by [630](630-distribution-on-stock-hosts.md) |
-| [630 Distribution on stock hosts](630-distribution-on-stock-hosts.md) | Every node relays over connections that are opened ahead, holders read from the decision on, and a hedge avoids the members that owe a slice. | Holds |
+| [630 Distribution on stock hosts](630-distribution-on-stock-hosts.md) | Every node relays over connections that are opened ahead, holders read from the decision on, and a hedge avoids the members that owe a slice. | Revised by [2111](2111-the-end-of-a-masked-round.md) (without relays) |
 | [221 Queues and tails](221-queues-and-tails.md) | Overflowing queues caused the slow transfers. A smaller window and an order that mixes the regions remove most; pacing does not. | Holds |
 | [325 Slow connections](325-slow-connections.md) | Where each connection is the limit, the window shrinks to six transfers. A search for a better count gained a third there, but slowed saving on uneven links, so it is left out. | Holds |
 | [194 Tests of removed mechanisms](194-tests-of-removed-transfer-mechanisms.md) | Rewriting the tests of mirrors, hedging and the send queue found six bugs. | Revised by [203](203-second-reading-of-replaced-tests.md) (weakened tests) |
