@@ -45,6 +45,9 @@ The fluid model gives 1.9 and 1.7 s for the last two rows. With equal links that
 
 A member that had revoked its update queried the round's state after the certificate. It now keeps the state that it saw at the decision. That saves one query; I did not time it.
 
+On separate machines again, at commit 0a036d9e, close-to-model was **1.68, 2.00 and 1.78 s**. That commit also has other changes: the median host had computed its slices 0.1 to 0.4 s earlier than above.
+From then until the last member held the model took 1.31, 1.55 and 1.58 s, instead of 1.87, 2.15 and 1.84 s. The certificate still followed the attestation by 0.94 to 1.13 s, and the last member came 0.08, 0.46 and 0.11 s after it.
+
 ## What failed
 
 | Attempt | Result |
@@ -68,7 +71,7 @@ Holders and members share the same full links, so whatever the certificate gains
 The bytes on the slowest machines. **An 8-bit delta** took 0.98 instead of 1.40 s, and the holders 0.60 instead of 1.12 s. It changes the model's arithmetic, so it needs a learning test first.
 
 **Certifying before the shards are stored** was not built. Without any holder's traffic, the last member took 1.34 instead of 1.40 s. I estimate that the certificate would come 0.7 s earlier, of which the median member would gain a part.
-The last member gains nothing more while its download ends after the certificate. That becomes worthwhile with an 8-bit delta, or with links that are not the limit. It would need:
+The last member gains nothing more while its download ends after the certificate. In two of the last three rounds it ended about with the certificate, so this is now worth building together with an 8-bit delta. It would need:
 
 1. A model record without receipts, which opens the next round, and a later record that adds the holders.
 2. Each committee member writes its slices durably before it attests them, and serves them until that later record.
