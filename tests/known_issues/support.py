@@ -1,4 +1,4 @@
-"""Expected failures. Each test shows one open bug of the README's "Known issues"."""
+"""Expected failures. Each test shows one open bug of docs/known-issues.md."""
 
 import pytest
 
@@ -7,4 +7,4 @@ class KnownIssueError(Exception):
     """The symptom of a known issue. A failed assertion or any other error still fails its test."""
 
 
-known_issue = pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="see Known issues in README.md")
+known_issue = pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="see docs/known-issues.md")

@@ -1,4 +1,4 @@
-"""The README's "Known issues" name exactly the tests that are expected to fail."""
+"""docs/known-issues.md names exactly the tests that are expected to fail."""
 
 import ast
 import re
@@ -17,6 +17,6 @@ def list_expected_failures():
     ]
 
 
-def test_readme_names_every_expected_failure_and_no_other_test():
-    section = (REPOSITORY / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    assert sorted(re.findall(r"`(test_\w+)`", section)) == sorted(list_expected_failures())
+def test_page_names_every_expected_failure_and_no_other_test():
+    page = (REPOSITORY / "docs" / "known-issues.md").read_text()
+    assert sorted(re.findall(r"`(test_\w+)`", page)) == sorted(list_expected_failures())
