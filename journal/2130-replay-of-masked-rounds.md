@@ -43,3 +43,13 @@ from `docs/masking.md`. Its one false alarm came from counting a suspended train
 | Run, with `--masked` | Faults for | Rounds | Result |
 | --- | --- | --- | --- |
 | 5 members that all aggregate, a lying member and inspector, erasure, seed 12 | 120 s | 43 | Passed |
+| 4 members, two tasks, power loss, seed 11 | 120 s | 109 | Failed, as described below |
+| The same, after the fix | 120 s | 119 | Passed |
+| 7 members that all aggregate, a lying member and inspector, power loss, seed 13 | 30 s | 21 | Passed |
+
+These runs precede the removal of the tensor scales. None had 40 members or `--lifecycle`.
+
+**The failure.** After a round with a huge norm, two different adapters of one member both rounded to zeros. The salt hashed only
+the words, so they had one masked fingerprint, and the client reported both as saved. The salt now also hashes the adapter's
+fingerprint. A seed does not fix a run's timing, so the evidence for the fix is
+`test_two_adapters_with_equal_words_have_different_masked_fingerprints`, which failed before it.

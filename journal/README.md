@@ -26,6 +26,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2071 The steps of a submission](2071-the-steps-of-a-submission.md) | No read barrier, the home's syncs beside the network, and pair masks during training. | Holds |
 | [2110 The model delta](2110-the-model-delta.md) | A member verifies a delta by the slice that it gives. A home keeps each task's parent in a file that every read verifies. | Holds |
 | [2111 The end of a masked round](2111-the-end-of-a-masked-round.md) | Members avoid the aggregators that compute last. A model is still stored before it is certified. | Holds |
+| [2130 The replay of masked rounds](2130-replay-of-masked-rounds.md) | A replay needs only the model record's seeds. The history checker recomputes masked models from the plaintext, and found a salt that two adapters shared. | Holds |
 | [2150 One rule for optimizers](2150-one-rule-for-optimizers.md) | Adam, AdamW and SGD keep their state, and any other optimizer is rebuilt or refused. Nothing searches the user's process. | Holds |
 | [2151 The base config, and other reports](2151-the-base-config-and-other-reports.md) | The spec pins the base model's `config.json`, and no transfer is cancelled before `timeout`. | Holds |
 | [2152 Masked learning](2152-masked-learning.md) | 40 unequal members end within 0.001% of FedAvg. A dominant member is clipped during a warm-up. | Holds |

@@ -60,8 +60,6 @@ def find_suspects(
             changes = {member: (ended.masked.maskings[member].norm, None) for member in members}
         else:
             changes = _sketch_inputs(cluster, readers, measurer, ended, members)
-        # A masked update's norm is relative to the parent's scales, so it has another unit.
-        is_comparable = (parent.round_number in masked_rounds) == bool(ended.masked)
-        previous = rounds.get(parent.round_number, ()) if is_comparable else ()
+        previous = rounds.get(parent.round_number, ())
         rounds[number] = score_inputs(number, changes, list_sizes(ended.config, members), previous)
     return rank_inputs(rounds, masked_rounds)
