@@ -4,6 +4,7 @@ from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import ADAPTERS, TIMEOUT
 
 OTHER_MODEL = ADAPTERS / "t5_patterns" / "reference"
+MASKABLE_MODEL = ADAPTERS / "distilgpt2_f16" / "reference"
 PARTICIPANTS, OUTSIDER = ["member-00", "member-01", "member-02"], "member-03"
 PARTICIPANT_OPTIONS = [option for name in PARTICIPANTS for option in ("--participant", name)]
 

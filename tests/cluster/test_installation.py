@@ -61,7 +61,7 @@ def test_installed_package_runs_the_demo(tmp_path, run_program, source):
         install_as_in_dockerfile(tmp_path, run_program)
     (package,) = tmp_path.glob("venv/lib/*/site-packages/fedvault")
     assert (package / "py.typed").exists() and (package / "monitor" / "style.css").exists()
-    options = ["--members", "4", "--rounds", "1", "--layout", write_small_layout(tmp_path)]
+    options = ["--members", "4", "--rounds", "1", "--layout", write_small_layout(tmp_path, 512)]
     assert "Every check passed" in run_program("venv/bin/fedvault", "demo", *options)
 
 

@@ -196,7 +196,7 @@ def test_cluster_restarts_with_a_lost_node_and_recovers_from_two_lost_vote_logs(
 
 
 def build_demo_arguments(tmp_path, round_count):
-    layout = write_small_layout(tmp_path)
+    layout = write_small_layout(tmp_path, 512)
     return [
         "demo",
         "--members",

@@ -9,7 +9,7 @@ from fedvault.aggregation.partitions import plan_partitions
 from fedvault.formats.round_records import MaskedModelRecord
 from tests.cluster.governance_support import complete_key_rotation, execute_proposal
 from tests.cluster.harness import TIMEOUT, write_sliced_layout
-from tests.cluster.task_support import create_task
+from tests.cluster.task_support import MASKABLE_MODEL, create_task
 from tests.support.faulty_rounds import MANUAL_CLOSE, flatten_tensors
 from tests.support.masked_rounds import INSPECTORS, MASKED, MaskedRound
 
@@ -106,7 +106,7 @@ def test_task_with_16_bit_updates_is_masked(create_cluster, tmp_path, dtype):
 
 def test_two_masked_tasks_run_at_once(create_cluster):
     cluster = create_cluster(aggregation=MASKED)
-    create_task(cluster, "second")
+    create_task(cluster, "second", model=MASKABLE_MODEL)
     for _ in range(2):
         rounds = [MaskedRound(cluster, task) for task in ("default", "second")]
         for member in cluster.members:

@@ -67,6 +67,8 @@ from fedvault.masking.seeds import hash_seeds, list_released_seeds, select_seeds
 from fedvault.shards.keys import derive_encryption_public_key
 from tests.support.memory_store import MemoryStore
 
+# The `column_count` of the smallest model that a proposal may mask.
+MASKABLE_COLUMN_COUNT = 560
 FIRST_CLOSE_MS = 1_800_000_000_000
 
 _keys_by_public_key = {}
@@ -145,6 +147,7 @@ def create_genesis(
     privacy="plaintext",
     inspector_count=None,
     allows_erasure=False,
+    column_count=4,
 ):
     members = tuple(create_member(index) for index in range(member_count))
     min_updates = min_updates or 2 * thresholds.compute_fault_limit(member_count) + 1
@@ -178,7 +181,7 @@ def create_genesis(
     if inspector_count is None:
         inspector_count = 3 if privacy == "masked" else 0
     config = config.replace_tasks(inspectors=tuple(map(create_inspector, range(inspector_count))))
-    added_columns = (slice_count - 1) * SEGMENT_ELEMENTS // 4
+    added_columns = (slice_count - 1) * SEGMENT_ELEMENTS // 4 + column_count - 4
     spec = AdapterSpec("float32", (TensorSpec("layer.lora_A.weight", (4, 4 + added_columns)),), "{}")
     return Genesis(
         version, name, config, spec, 192 + 16 * added_columns, create_digest("model", 0), allows_erasure

@@ -16,6 +16,7 @@ from fedvault.ledger.governance_checks import prove_possession
 from tests.support.consortium import create_digest, create_encryption_key, get_key
 
 TASK_SPEC = AdapterSpec("float16", (TensorSpec("other.lora_A.weight", (2, 16)),), "{}")
+MASKABLE_TASK_SPEC = AdapterSpec("float16", (TensorSpec("other.lora_A.weight", (2, 1120)),), "{}")
 
 
 def create_auditor(name):
@@ -63,9 +64,10 @@ def commit_changes(consortium, ledger, *changes):
     return consortium.commit(ledger, *create_approved_proposal(consortium, ledger.head, *changes))
 
 
-def build_task_creation(snapshot, name, participants=None, spec=TASK_SPEC, model_fingerprint=None):
+def build_task_creation(snapshot, name, participants=None, spec=None, model_fingerprint=None):
     """The participants are by default every trainer. Model 0 is by default that of `create_manifest`."""
     config = snapshot.config
+    spec = spec or (MASKABLE_TASK_SPEC if config.active_inspectors else TASK_SPEC)
     members = tuple(TaskParticipant(member, 1) for member in participants or config.all_trainers)
     definition = TaskDefinition.from_spec(
         spec, model_fingerprint or create_digest("model", TaskRound(name, 0))

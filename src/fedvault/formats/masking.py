@@ -12,6 +12,8 @@ MIN_TRAINER_COUNT, MAX_TRAINER_COUNT = 3, 100
 SEED_BYTES = 32
 PROJECTION_WORDS = 256
 PROJECTION_BYTES = 4 * PROJECTION_WORDS
+# An inspector learns the share PROJECTION_WORDS / d of the energy of an update with d values: here 11%.
+MIN_MASKED_ELEMENT_COUNT = 2240
 MIN_NORM, MAX_NORM = 2.0**-64, 2.0**64
 MAX_GROWTH = 4.0
 # A correct update fails an attempt with a probability below 0.07.

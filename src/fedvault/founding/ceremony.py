@@ -47,7 +47,7 @@ from fedvault.home.identity import (
     list_decryption_keys,
     read_public_file,
 )
-from fedvault.ledger.config_rules import check_config, check_unique
+from fedvault.ledger.config_rules import check_config, check_masked_model_sizes, check_unique
 from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.ledger.risks import (
@@ -192,7 +192,7 @@ def assemble_draft(
             f"with these weights, {describe_risk(exposure)}; {suggest_private_settings(config)}, "
             "and aggregation.accept_exposed_updates = true accepts it"
         )
-    return Genesis(
+    genesis = Genesis(
         config.version,
         settings.name,
         config,
@@ -201,6 +201,8 @@ def assemble_draft(
         compute_fingerprint(model),
         settings.allow_erasure,
     )
+    check_masked_model_sizes(genesis, config)
+    return genesis
 
 
 def _check_own_entry(genesis: Genesis, home: Home) -> Organization:
@@ -297,6 +299,7 @@ def sign_genesis(genesis: Genesis, home: Home) -> Approval:
 def approve_genesis(genesis: Genesis, home: Home) -> Approval:
     """Check everything in `genesis` that needs this home's keys, and sign it. See also `check_model`."""
     check_config(genesis.config)
+    check_masked_model_sizes(genesis, genesis.config)
     entry = _check_own_entry(genesis, home)
     if not isinstance(entry, Member):
         raise InvalidInputError(f"{home.name} is an {home.identity.kind}; only members approve the genesis")

@@ -19,7 +19,13 @@ from fedvault.formats.config import (
     Organization,
     StorageParameters,
 )
-from fedvault.formats.masking import MAX_TRAINER_COUNT, MIN_TRAINER_COUNT
+from fedvault.formats.genesis import Genesis
+from fedvault.formats.masking import (
+    MAX_TRAINER_COUNT,
+    MIN_MASKED_ELEMENT_COUNT,
+    MIN_TRAINER_COUNT,
+    PROJECTION_WORDS,
+)
 from fedvault.formats.plans import merge_plan
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.signatures import is_public_key_valid
@@ -273,6 +279,25 @@ def _check_privacy(config: Config, previous: Config | None) -> None:
     replayers = {item.name for item in config.auditors} | config.members_by_name.keys()
     is_known = rounds.replayer is None or rounds.replayer in replayers
     _require(is_known, f"aggregation.replayer{suffix}", rounds.replayer, "an auditor or a member")
+
+
+def check_masked_model_sizes(genesis: Genesis, config: Config, previous: Config | None = None) -> None:
+    """Raise InvalidInputError if `config`, which has passed `check_config`, masks a model that is too small.
+
+    A task's spec never changes, so only the tasks that `previous` does not mask are checked.
+    """
+    checked = {item.task.name for item in previous.list_tasks() if item.is_masked} if previous else set()
+    for item in config.list_tasks():
+        if item.is_masked and item.task.name not in checked:
+            element_count = genesis.get_definition(item).spec.element_count
+            _require(
+                element_count >= MIN_MASKED_ELEMENT_COUNT,
+                f"the model's value count{describe_task(item.task.name)}",
+                element_count,
+                f"at least {MIN_MASKED_ELEMENT_COUNT} in masked rounds, because an inspector learns "
+                f"{PROJECTION_WORDS} sums of each update, which reveal much of a smaller one; "
+                'use a larger adapter, or privacy = "plaintext"',
+            )
 
 
 def _check_counts(config: Config) -> None:

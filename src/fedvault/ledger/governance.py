@@ -18,7 +18,12 @@ from fedvault.formats.thresholds import compute_majority
 from fedvault.ledger import auditor_access, audits, budgets, erasures, governance_checks, revocations
 from fedvault.ledger.approvals import count_approvals
 from fedvault.ledger.authorization import check_unfinished
-from fedvault.ledger.config_rules import check_config, count_missing_slots, has_committee
+from fedvault.ledger.config_rules import (
+    check_config,
+    check_masked_model_sizes,
+    count_missing_slots,
+    has_committee,
+)
 from fedvault.ledger.executions import record_execution
 from fedvault.ledger.former_readers import (
     list_reading_members,
@@ -91,6 +96,7 @@ def _request_round_rotations(transition: Transition, config: Config) -> None:
 def _put_config(transition: Transition, config: Config) -> None:
     """Check and adopt `config`. What a removed member or a replaced admin key signed no longer counts."""
     check_config(config, transition.config)
+    check_masked_model_sizes(transition.genesis, config, transition.config)
     previous = transition.config.members_by_name
     invalidated = {
         member.name

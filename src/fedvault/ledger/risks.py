@@ -24,6 +24,7 @@ from fedvault.formats.governance import (
 from fedvault.formats.plans import parse_plan
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.state import State
+from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.ledger.config_rules import count_missing_slots
 from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.ledger.retractions import find_rollback_index
@@ -32,6 +33,7 @@ from fedvault.ledger.retractions import find_rollback_index
 MIN_PRIVATE_INPUT_COUNT = 3
 # An update is exposed if it outweighs the other inputs together by more than the first factor, or those that
 # remain after one member has subtracted its own by more than the second (journal/140-exposed-updates.md).
+# A masked task tolerates g colluding participants, so the first factor applies to what remains after theirs.
 MAX_WEIGHT_RATIO = 19
 MAX_RESIDUAL_WEIGHT_RATIO = 199
 
@@ -63,6 +65,9 @@ def compute_exposure(config: Config, input_count: int | None = None) -> Exposure
     # A member among the lightest is exposed only by `input_count`, so it need not be left out of these sums.
     lightest = sorted(weights.values())[: input_count - 1]
     other_weight, max_weight = sum(lightest), compute_max_hidden_weight(lightest)
+    if config.is_masked:
+        residual_count = max(len(lightest) - compute_fault_limit(len(weights)), 0)
+        max_weight = min(max_weight, MAX_WEIGHT_RATIO * sum(lightest[:residual_count]))
     exposed = {name: weight for name, weight in weights.items() if weight > max_weight}
     percents = (-(-100 * weight // (weight + other_weight)) for weight in exposed.values())
     return Exposure(tuple(exposed), max(percents, default=0), config.task.name)

@@ -8,7 +8,8 @@ from fedvault.founding.settings import convert_settings
 from fedvault.home.directory import Home
 from fedvault.local_cluster.creation import create_cluster
 from fedvault.local_cluster.directory import ClusterDirectory
-from tests.cluster.harness import SMALL_MODEL
+from fedvault.local_cluster.synthetic import load_layout
+from tests.cluster.harness import SMALL_MODEL, write_small_layout
 
 
 def found_cluster(directory, member_count=4, rounds=None, **aggregation):
@@ -54,3 +55,24 @@ def test_member_and_auditor_inspect_only_with_an_accepted_risk(tmp_path):
 def test_settings_that_cannot_be_masked_name_plaintext(tmp_path, settings):
     with pytest.raises(InvalidInputError, match='privacy = "plaintext"'):
         found_cluster(tmp_path, **settings)
+
+
+def test_model_that_an_inspectors_sums_reveal_is_refused(tmp_path):
+    members = [{"name": f"member-{index:02}"} for index in range(4)]
+    settings = convert_settings({"members": members, "aggregation": {"privacy": "masked"}})
+    with pytest.raises(InvalidInputError, match=r"is 2232, expected at least 2240 .* learns 256 sums"):
+        create_cluster(tmp_path / "cluster", settings, *load_layout(write_small_layout(tmp_path, 279)), 3000)
+
+
+def test_weights_that_g_members_expose_are_refused_only_with_masks(tmp_path):
+    weights = [5000] * 3 + [10] * 4
+    members = [{"name": f"member-{index:02}", "weight": weight} for index, weight in enumerate(weights)]
+
+    def found_weighted_cluster(name, **aggregation):
+        table = {"members": members, "rounds": {"min_updates": 6}, "aggregation": aggregation}
+        create_cluster(tmp_path / name, convert_settings(table), *create_spec(SMALL_MODEL), 3000)
+
+    with pytest.raises(InvalidInputError, match="recover the update of member-00, member-01, member-02 from"):
+        found_weighted_cluster("refused", privacy="masked")
+    found_weighted_cluster("accepted", privacy="masked", accept_exposed_updates=True)
+    found_weighted_cluster("plaintext", privacy="plaintext")

@@ -7,7 +7,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats.governance import AnnulRevocation, EraseUpdate, RollBack, SetPrivacy
 from fedvault.formats.round_records import RestartRecord
 from fedvault.ledger.restarts import convert_to_log_loss, create_restart_record
-from tests.support.consortium import create_digest, get_key
+from tests.support.consortium import MASKABLE_COLUMN_COUNT, create_digest, get_key
 from tests.support.governance import build_task_creation
 from tests.support.ledger_scenario import Scenario
 from tests.support.masked_scenario import MaskedScenario
@@ -72,7 +72,7 @@ def test_decided_adapter_is_never_summed_again(scenario, open_next_round):
 
 def test_plaintext_adapter_never_enters_a_masked_sum():
     """The plaintext round ends without a model, so the rule against repeats alone would permit it."""
-    scenario = Scenario(inspector_count=3)
+    scenario = Scenario(inspector_count=3, column_count=MASKABLE_COLUMN_COUNT)
     consortium, ledger = scenario.consortium, scenario.ledger
     scenario.commit(consortium.create_update(ledger.head, MEMBER, fingerprint=ADAPTER))
     scenario.commit_changes(SetPrivacy("default", "masked"))
@@ -86,7 +86,7 @@ def test_plaintext_adapter_never_enters_a_masked_sum():
 
 
 def test_masked_adapter_never_enters_a_plaintext_round():
-    scenario = Scenario(inspector_count=3)
+    scenario = Scenario(inspector_count=3, column_count=MASKABLE_COLUMN_COUNT)
     consortium, ledger = scenario.consortium, scenario.ledger
     plaintext_head = create_second_task(scenario)
     scenario.commit_changes(SetPrivacy("default", "masked"), RollBack(0, create_digest("model", 0)))

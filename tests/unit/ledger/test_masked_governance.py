@@ -15,9 +15,15 @@ from fedvault.ledger.approvals import count_approvals
 from fedvault.ledger.governance_changes import apply_changes
 from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.ledger.investigations import list_investigators
-from fedvault.ledger.risks import list_added_risks
-from tests.support.consortium import create_encryption_key, create_inspector, create_member, get_key
-from tests.support.governance import build_key_edit, build_task_creation, create_auditor
+from fedvault.ledger.risks import compute_exposure, list_added_risks
+from tests.support.consortium import (
+    MASKABLE_COLUMN_COUNT,
+    create_encryption_key,
+    create_inspector,
+    create_member,
+    get_key,
+)
+from tests.support.governance import TASK_SPEC, build_key_edit, build_task_creation, create_auditor
 from tests.support.ledger_scenario import Scenario
 
 TASK = "masked"
@@ -205,7 +211,7 @@ def test_masked_task_takes_no_101st_trainer():
 
 
 def test_existing_task_is_masked_from_its_next_round():
-    scenario = Scenario(7, min_updates=3)
+    scenario = Scenario(7, min_updates=3, column_count=MASKABLE_COLUMN_COUNT)
     scenario.run_round()
     scenario.assert_refused(scenario.create_proposal(MASKING), InvalidInputError, "min_updates")
     assert propose_changes(scenario, formats.AddInspector(create_inspector(0)), MASKING)
@@ -237,7 +243,7 @@ def test_reader_of_models_inspects_only_as_a_risk(scenario, name):
 
 
 def test_masking_states_an_inspector_that_was_added_earlier():
-    scenario = Scenario(4)
+    scenario = Scenario(4, column_count=MASKABLE_COLUMN_COUNT)
     assert propose_changes(scenario, formats.AddInspector(create_hosted_inspector("auditor-0")))
     assert_access_stated(scenario, "auditor-0", MASKING)
 
@@ -363,3 +369,32 @@ def test_new_task_states_an_inspector_key_that_the_validators_alone_set(scenario
     assert propose_changes(scenario, replace_key("inspector-0", "admin"), approvers=VALIDATORS)
     proposal = scenario.create_proposal(build_creation(scenario, "next", TRAINERS, "masked"))
     scenario.assert_refused(proposal, InvalidInputError, "whoever got the keys of inspector-0")
+
+
+def test_model_that_an_inspectors_sums_reveal_is_not_masked():
+    scenario = Scenario(4, inspector_count=1, column_count=MASKABLE_COLUMN_COUNT - 1)
+    scenario.assert_refused(
+        scenario.create_proposal(MASKING), InvalidInputError, "is 2236, .* learns 256 sums"
+    )
+    scenario = Scenario(4, inspector_count=1, column_count=MASKABLE_COLUMN_COUNT)
+    assert propose_changes(scenario, MASKING)
+    creation = build_task_creation(scenario.ledger.head, "small", spec=TASK_SPEC)
+    scenario.assert_refused(
+        scenario.create_proposal(creation), InvalidInputError, "'small' is 32, .* 256 sums"
+    )
+
+
+@pytest.mark.parametrize("is_masked_first", [False, True])
+def test_weights_that_g_members_expose_are_a_risk_of_a_masked_task(is_masked_first):
+    """With g = 2 and min_updates = 5, the inputs of weights 4 and 5 remain, and 19 * 9 = 171."""
+    scenario = Scenario(7, inspector_count=1, column_count=MASKABLE_COLUMN_COUNT)
+    steps = [[formats.SetWeight(name, 172) for name in VALIDATORS[:3]], [MASKING]]
+    first, second = reversed(steps) if is_masked_first else steps
+    assert propose_changes(scenario, *first) and not compute_exposure(scenario.config).members
+    config = scenario.config
+    if is_masked_first:
+        hidden = [formats.SetWeight(name, 171) for name in VALIDATORS[:3]]
+        assert list_added_risks(config, config, apply_changes(config, config, hidden)) == []
+    expected = f"does not accept that members can recover the update of {', '.join(VALIDATORS[:3])} from"
+    scenario.assert_refused(scenario.create_proposal(*second), InvalidInputError, expected)
+    assert propose_changes(scenario, *second)
