@@ -21,8 +21,8 @@ from fedvault.masking.seeds import hash_seeds
 from fedvault.runtime.buffers import retain_freed_memory
 from fedvault.runtime.loop import run_event_loop
 from fedvault.runtime.tasks import start_tasks
-from fedvault.services.aggregator.workers import start_workers
 from fedvault.services.inspector.expansion import Expander, compute_worker_count
+from fedvault.services.workers import start_workers
 
 
 def create_request(parameters, member):

@@ -27,6 +27,6 @@ def test_round_that_awaits_a_blocked_rotation_is_reported_as_a_rotation(tmp_path
         execute_proposal(cluster, "--suspend", "member-03")
         workload = Workload(cluster, checker)
         # Without aggregators, a trainer would only delay the test's end.
-        monkeypatch.setattr(workload, "_run_rounds", workload._is_stopped.wait)
+        monkeypatch.setattr(workload, "_run_rounds", workload.stop_event.wait)
         with workload, pytest.raises(ViolationError, match=r"^rotation: round 1 has awaited the successor"):
             workload.wait_for_models(1)

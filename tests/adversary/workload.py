@@ -37,14 +37,14 @@ class Workload:
     def __init__(self, cluster, checker):
         self._cluster, self._checker, self._view = cluster, checker, checker.view
         self._members = [name for name in cluster.members if name != self._view.name]
-        self._executor, self._is_stopped = ThreadPoolExecutor(1 + len(self._members)), threading.Event()
+        self._executor, self.stop_event = ThreadPoolExecutor(1 + len(self._members)), threading.Event()
 
     def __enter__(self):
         self._trainer = self._executor.submit(self._run_rounds)
         return self
 
     def __exit__(self, *exception_info):
-        self._is_stopped.set()
+        self.stop_event.set()
         self._trainer.exception()
         self._executor.shutdown()
 
@@ -56,7 +56,7 @@ class Workload:
                 raise
 
     def _run_rounds(self):
-        while not self._is_stopped.wait(ROUND_PAUSE_SECONDS):
+        while not self.stop_event.wait(ROUND_PAUSE_SECONDS):
             current = ControlledRound(self._cluster)
             list(self._executor.map(partial(self._submit_update, current), self._members))
             reader = self._cluster.get_client(self._members[current.number % len(self._members)])

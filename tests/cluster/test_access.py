@@ -9,10 +9,9 @@ from fedvault.formats import requests, storage_requests
 from fedvault.formats.aggregator_requests import ReadRetainedStripe, RoundReport
 from fedvault.formats.model_requests import GetModelTable
 from fedvault.formats.signatures import SigningKey
-from fedvault.network.pool import ConnectionPool
 from fedvault.remote.node_probes import compute_challenge_digest
-from fedvault.runtime.loop import run_event_loop
 from fedvault.shards.geometry import Geometry
+from tests.cluster.access_support import get_error_code
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.faulty_rounds import ControlledRound
 from tests.support.storage import call_node, load_key
@@ -30,21 +29,6 @@ def ended(create_module_cluster):
 
 def find_record(ended, member):
     return ended.auditor.run(ended.auditor.session.ledger.find_record(ended.number, member), TIMEOUT)
-
-
-def get_error_code(key, endpoint, request):
-    """Return None if the server answers."""
-
-    async def call():
-        pool = ConnectionPool(key)
-        try:
-            await pool.call(endpoint, request, object, timeout=TIMEOUT)
-        except FedvaultError as error:
-            return error.code
-        finally:
-            await pool.close()
-
-    return run_event_loop(call())
 
 
 @pytest.mark.parametrize("key_name", [None, "submit"], ids=["outsider", "submit key"])

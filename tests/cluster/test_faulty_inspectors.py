@@ -10,6 +10,7 @@ from fedvault.local_cluster.creation import build_inspector_process
 from fedvault.local_cluster.ports import HOST
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import wait_until
+from tests.cluster.runbooks import open_runbook
 from tests.support import faulty_inspectors
 from tests.support.deferred_timeouts import defer_timeouts
 from tests.support.faulty_rounds import MANUAL_CLOSE
@@ -41,11 +42,20 @@ def test_one_faulty_inspector_stops_no_round(shared_cluster, behavior):
 
 
 def test_one_faulty_inspector_stops_no_round_when_it_is_down(shared_cluster):
-    shared_cluster.kill(INSPECTORS[1])
+    """The inspector then starts with an empty data directory, and is needed for the next round's majority."""
+    cluster = shared_cluster
     try:
-        MaskedRound(shared_cluster).finish()
+        with open_runbook(cluster, "An inspector is down") as runbook:
+            cluster.kill(INSPECTORS[1])
+            findings = runbook.run("doctor", expected_status=None)["findings"]
+            assert INSPECTORS[1] in [item["subject"] for item in findings if item["condition"] == "peer_down"]
+            MaskedRound(cluster).finish()
+            cluster.wipe(INSPECTORS[1])
+            cluster.start()
+        cluster.kill(INSPECTORS[2])
+        MaskedRound(cluster).finish()
     finally:
-        shared_cluster.start()
+        cluster.start()
 
 
 def test_one_faulty_inspector_stops_no_round_when_it_loses_its_disk(shared_cluster):

@@ -7,10 +7,10 @@ from fedvault.aggregation.partitions import plan_partitions
 from fedvault.audit.online.watch import Finding, sign_result
 from fedvault.formats import requests
 from fedvault.services.aggregator.round_workers import RoundWorkers
+from tests.cluster.access_support import get_error_code
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until, write_sliced_layout
-from tests.cluster.task_support import create_task
-from tests.cluster.test_access import get_error_code
+from tests.cluster.task_support import MASKABLE_MODEL, create_task
 from tests.support import faulty_aggregators, independent_verifier
 from tests.support.faulty_rounds import MANUAL_CLOSE
 from tests.support.faulty_servers import record_fault, run_faulty, wrap_method
@@ -165,7 +165,7 @@ def test_masked_update_is_served_only_to_its_tasks_participants_and_auditors(cre
     ]
     cluster = create_cluster(members, aggregation=MASKED)
     participants = [argument for index in range(4) for argument in ("--participant", f"member-{index:02}")]
-    create_task(cluster, "second", *participants)
+    create_task(cluster, "second", *participants, model=MASKABLE_MODEL)
     number = cluster.run_round([f"member-{index:02}" for index in range(4)], "second").round_number
     auditor = cluster.get_client(task="second")
     located = auditor.run(auditor.session.ledger.find_record(number, "member-00"), TIMEOUT)

@@ -15,7 +15,7 @@ from fedvault.masking.streams import add_masks
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, Cluster, copy_home, run_cli, wait_until, write_sliced_layout
-from tests.cluster.task_support import create_task
+from tests.cluster.task_support import MASKABLE_MODEL, create_task
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.faulty_aggregators import shorten_seed_timeout
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
@@ -112,7 +112,7 @@ def test_retry_masks_the_update_again_for_a_holder_that_lacks_its_shard(cluster)
     with (
         Client(cluster.get_home(MEMBER)) as client,
         mock.patch("fedvault.client.saved_updates.send_shard", autospec=True) as send_shard,
-        mock.patch("fedvault.remote.stored_shards._list_shards", return_value=mock.Mock(indexes=())),
+        mock.patch("fedvault.remote.stored_shards.list_shards", return_value=mock.Mock(indexes=())),
     ):
         client.submit_update(update, 1, timeout=TIMEOUT)
     encoded = send_shard.call_args.args[1]
@@ -294,7 +294,7 @@ def test_no_adapter_is_uploaded_both_in_plaintext_and_masked(cluster, tmp_path, 
 
 
 def test_stale_head_starts_no_plaintext_upload_once_the_task_is_masked(cluster):
-    parent = create_task(cluster, "plain", "--privacy", "plaintext")
+    parent = create_task(cluster, "plain", "--privacy", "plaintext", model=MASKABLE_MODEL)
     client, update = cluster.get_client(MEMBER, "plain"), cluster.create_update(MEMBER, 1, parent)
     ledger = client.session.ledger
     stale_heads, wait_for_head = [client.run(ledger.read_barrier(), TIMEOUT)], ledger.wait_for_head

@@ -20,7 +20,7 @@ from fedvault.formats.blobs import Blob
 from fedvault.formats.encoding import decode_typed, encode
 from fedvault.runtime.buffers import BufferPool
 from fedvault.services.inspector.rounds import InspectedRound, compute_claim_digest
-from fedvault.services.inspector.seed_log import ReleaseEntry, SeedsEntry, _parse_entries
+from fedvault.services.inspector.seed_log import ReleaseEntry, SeedsEntry, parse_entries
 from fedvault.services.inspector.service import SEED_DIRECTORY_NAME
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import ShardFiles, ShardKey
@@ -176,7 +176,7 @@ def _find_lost_seeds(directory, approvals, releases):
     @cache
     def read_entries(file_name):
         path = directory / file_name
-        return [entry for entry, _ in _parse_entries(path.read_bytes() if path.exists() else b"")]
+        return [entry for entry, _ in parse_entries(path.read_bytes() if path.exists() else b"")]
 
     for file_name, claim in (key.split("/") for key in approvals):
         if not any(

@@ -3,7 +3,6 @@
 import copy
 import math
 import re
-import time
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +13,7 @@ from fedvault.formats.requests import BlobQuery
 from fedvault.formats.state import BlobEntry
 from tests.cluster.governance_support import execute_proposal
 from tests.history import payloads
+from tests.history.editable_history import History
 from tests.history.inspection import (
     count_degraded_blobs,
     list_node_losses,
@@ -81,31 +81,6 @@ def record_session(cluster, directory):
     execute_proposal(cluster, "--rollback", 0)
     read_back(cluster.auditor_home, directory)
     scan_disks(cluster.auditor_home, directory, [cluster.get_data_directory("member-00-storage-0")])
-
-
-class History:
-    def __init__(self, events, store):
-        self.events, self.payloads = events, store
-
-    def find(self, operation, error=None, **arguments):
-        """Return the last such event."""
-        return next(
-            event
-            for event in reversed(self.events)
-            if (event.operation, event.error) == (operation, error)
-            and arguments.items() <= event.arguments.items()
-        )
-
-    def repeat_at_end(self, event):
-        self.events.append(repeated := copy.deepcopy(event))
-        repeated.start, repeated.end = time.time(), time.time()
-        return repeated
-
-    def get_final_round(self, round_number):
-        return self.find("get_round", round=round_number, is_final=True).result
-
-    def get_final_log(self):
-        return self.find("read_ledger").result
 
 
 def lose_saved_update(history):

@@ -9,13 +9,13 @@ from tests.cluster.harness import run_cluster
 from tests.history import payloads
 from tests.history.acknowledgements import record_acknowledgements, verify_acknowledgements
 from tests.history.assertions import assert_promises_hold
+from tests.history.editable_history import History
 from tests.history.power_loss import mount_volumes
 from tests.history.promises import check_history
 from tests.history.readback import read_back, scan_disks
 from tests.history.recorder import Recorder
 from tests.history.records import HistoryWriter
 from tests.history.run import Scenario, run_scenario, write_layout
-from tests.history.test_checker import History
 from tests.support.faulty_servers import spawn_faulty
 from tests.support.loop_volumes import use_private_mounts
 from tests.support.masked_rounds import MASKED

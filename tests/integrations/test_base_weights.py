@@ -166,7 +166,7 @@ def test_pinned_weights_with_another_config_are_refused(tmp_path, caplog, class_
     spec, model = pin_model(tmp_path, base, target_modules=["q_proj"])[1], load_copy(tmp_path, edit_fields)
     with pytest.raises(InvalidInputError, match=message):
         check_base_model(model, spec)
-    base_weights._warn_once.cache_clear()
+    base_weights.warn_once.cache_clear()
     check_base_model(model, spec, allow_unchecked_model=True)
     assert message in caplog.text
 

@@ -44,7 +44,7 @@ def list_outbox_files(cluster):
 
 
 def crash_during_upload(participant, parent, update):
-    with mock.patch.object(Submission, "_store_update", side_effect=CrashError), pytest.raises(CrashError):
+    with mock.patch.object(Submission, "store_update", side_effect=CrashError), pytest.raises(CrashError):
         participant.complete_round(parent.next_round, update)
 
 

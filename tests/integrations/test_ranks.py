@@ -18,7 +18,7 @@ def test_other_ranks_get_heartbeats_while_one_request_keeps_running(monkeypatch)
 
     monkeypatch.setattr(ranks, "HEARTBEAT_SECONDS", 0.01)
     monkeypatch.setattr(ranks, "Participant", mock.Mock())
-    monkeypatch.setattr(ranks, "_is_distributed", lambda: True)
+    monkeypatch.setattr("torch.distributed.is_initialized", lambda: True)
     monkeypatch.setattr("torch.distributed.get_rank", lambda: 0)
     monkeypatch.setattr("torch.distributed.broadcast_object_list", record_broadcast)
     request = mock.Mock(side_effect=lambda participant: has_heartbeats.wait(60) and "model")

@@ -67,5 +67,5 @@ def test_disabled_rule_is_caught(name):
         for seed in range(20):
             run_simulation(scenario, seed)
     # The cache has the receipts that passed under the disabled rule.
-    authorization._get_valid_shard_indexes.cache_clear()
+    authorization.get_valid_shard_indexes.cache_clear()
     run_simulation(scenario, seed)

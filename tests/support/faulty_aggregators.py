@@ -26,7 +26,8 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import PullModelShard
 from fedvault.formats.state import RoundState
 from fedvault.formats.statements import MemberSignature
-from fedvault.services.aggregator import absences, round_workers, service, slice_store, workers
+from fedvault.services import workers
+from fedvault.services.aggregator import absences, round_workers, service, slice_store
 from fedvault.services.aggregator.distribution import ModelServer
 from fedvault.services.aggregator.input_reader import InputReader
 from fedvault.services.aggregator.publication import ModelPublisher

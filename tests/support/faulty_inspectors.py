@@ -50,7 +50,7 @@ def forge_replies():
             return os.urandom(64)
         if isinstance(call.request, GetReleasedSeeds):
             record_fault()
-            return {name: os.urandom(32) for name in service._ledger.head.config.trainers}
+            return {name: os.urandom(32) for name in service.ledger.head.config.trainers}
         return original(service, call)
 
 
@@ -63,7 +63,7 @@ def approve_without_storing():
 def stall_heads():
     """Learn of new heads only through read barriers."""
 
-    @wrap_method(LedgerView, "_follow_heads")
+    @wrap_method(LedgerView, "follow_heads")
     async def stall(original, *arguments):
         record_fault()
         await asyncio.Event().wait()

@@ -270,7 +270,7 @@ def _find_checked_checkpoint(
 
 
 @lru_cache(maxsize=8)
-def _warn_once(message: str) -> None:
+def warn_once(message: str) -> None:
     _logger.warning("%s", message)
 
 
@@ -294,7 +294,7 @@ def _check_base_config(model: Any, spec: AdapterSpec, directory: Path, allow_unc
             f"{message}. Load the model with the founders' config.json. If the difference does not change "
             "its output, pass allow_unchecked_model=True to the integration"
         )
-    _warn_once(message)
+    warn_once(message)
 
 
 def check_base_model(

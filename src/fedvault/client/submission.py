@@ -307,7 +307,7 @@ class Submission:
         home_writes = [] if is_dry_run else [self._reserve_in_home(signed)]
         await gather_all([self._reserve_at_validators(signed, is_dry_run=is_dry_run), *home_writes])
 
-    async def _store_update(self, signed: SignedUpdate) -> None:
+    async def store_update(self, signed: SignedUpdate) -> None:
         """Reserve the round only after the upload, so that a home that is lost before binds no other."""
 
         async def run_in_background(step: Callable[[], Awaitable[None]]) -> None:
@@ -375,7 +375,7 @@ class Submission:
         # A node may be reinstated between the upload's start and its failure.
         config = self.ledger.head.config
         try:
-            await self._store_update(signed)
+            await self.store_update(signed)
             self._is_record_sent = True
             return await signed.certify()
         except (RefusedError, InvalidInputError, UnavailableError) as error:

@@ -69,7 +69,7 @@ def _take_previews(
     return previews
 
 
-def _abridge_report(
+def abridge_report(
     view: RoundView, report: RoundReport, previous: RoundReport | None, receiver: _Receiver
 ) -> RoundReport:
     """A repetition is unabridged, because the receiver may lack a preview, unless the round is decided."""
@@ -136,7 +136,7 @@ class Outbox:
                     selected = replace(
                         selected or _omit_known_measurements(current, previous), previews=previews
                     )
-                selected = selected and _abridge_report(view, selected, previous, receiver)
+                selected = selected and abridge_report(view, selected, previous, receiver)
             if selected:
                 reports.append((machine, selected))
             if view.is_final:

@@ -246,7 +246,7 @@ def _check_node_receipt(
 
 
 @lru_cache(maxsize=2 * MAX_MEMBER_COUNT)
-def _get_valid_shard_indexes(digest: bytes) -> list[int]:
+def get_valid_shard_indexes(digest: bytes) -> list[int]:
     """Return the mutable cache entry of `digest`. A key of the receipts themselves would retain 3 kB."""
     return []
 
@@ -255,7 +255,7 @@ def _check_blob_receipts(
     consortium_id: bytes, nodes: tuple[StorageNode | None, ...], blob: Blob, receipts: tuple[Receipt, ...]
 ) -> None:
     """Each commit checks pending updates again, and a burst can exceed the cache of single signatures."""
-    valid_indexes = _get_valid_shard_indexes(blake3(encode((consortium_id, nodes, blob, receipts))).digest())
+    valid_indexes = get_valid_shard_indexes(blake3(encode((consortium_id, nodes, blob, receipts))).digest())
     for shard_index, (node, receipt) in enumerate(zip(nodes, receipts, strict=True)):
         if shard_index not in valid_indexes:
             _check_node_receipt(consortium_id, node, ReceiptClaim(blob, shard_index, 0), receipt)

@@ -37,7 +37,7 @@ async def _run_calls(
             _, pending = await asyncio.wait(pending, timeout=seconds)
 
 
-async def _list_shards(
+async def list_shards(
     pool: ConnectionPool, node: StorageNode, blob: Blob, verifier: Verifier | None = None
 ) -> ShardListing:
     request = ListShards(blob, verifier.epoch if verifier else None)
@@ -64,7 +64,7 @@ async def find_stored_shards(
 
     async def ask_node(node: StorageNode) -> None:
         with suppress(FedvaultError):
-            listing = await _list_shards(pool, node, blob)
+            listing = await list_shards(pool, node, blob)
             indexes[node.node_id] = set(listing.indexes)
             if listing.is_full and full_nodes is not None:
                 full_nodes.add(node.node_id)
@@ -102,7 +102,7 @@ async def confirm_shards(
 
     async def confirm_shard(shard_index: int, node: StorageNode) -> None:
         with suppress(FedvaultError):
-            if shard_index not in (await _list_shards(pool, node, blob, verifier)).indexes:
+            if shard_index not in (await list_shards(pool, node, blob, verifier)).indexes:
                 missing.add(shard_index)
                 await send(node, shard_index)
             confirmed.add(shard_index)

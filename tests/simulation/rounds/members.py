@@ -34,7 +34,7 @@ class Member(Process):
     def observe_head(self):
         if self._submitted_round < self.head.state.round.number <= self.simulation.scenario.round_count:
             self._submitted_round = self.head.state.round.number
-            self.start_task(self._submit_update(self.head))
+            self.start_task(self.submit_update(self.head))
 
     def _create_update(self, head, variant):
         simulation, generator = self.simulation, self.generator
@@ -59,7 +59,7 @@ class Member(Process):
         update.stored_shards.add(index)
         holder.notify_waiters()
 
-    async def _submit_update(self, head):
+    async def submit_update(self, head):
         await sleep(self.generator.uniform(0, self.simulation.scenario.arrival_seconds))
         await self._request_certificate(head)
 

@@ -9,9 +9,9 @@ import weakref
 import pytest
 
 from fedvault.errors import UnavailableError
-from fedvault.services.aggregator import workers
+from fedvault.services import workers
 from fedvault.services.aggregator.slice_store import MemoryBudget
-from fedvault.services.aggregator.workers import start_workers, watch_workers
+from fedvault.services.workers import start_workers, watch_workers
 from fedvault.shards.errors import InvalidBlobError
 from tests.unit.network.support import run_async
 

@@ -19,7 +19,7 @@ from fedvault.masking.sender import get_words
 from tests.support.audits import create_audit
 from tests.support.bundles import AuditedConsortium, create_spec, read_ledger_files, write_ledger_files
 from tests.support.masked_bundles import MaskedConsortium
-from tests.unit.audit.test_tampering import assert_every_byte_matters, get_failed_check
+from tests.support.tampering import assert_every_byte_matters, get_failed_check
 
 SLICE_ELEMENTS = 32768
 

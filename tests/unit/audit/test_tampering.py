@@ -19,6 +19,7 @@ from fedvault.formats.round_records import RevocationRecord
 from fedvault.ledger import proofs
 from tests.support.bundles import AuditedConsortium, read_ledger_files, write_ledger_files
 from tests.support.repair import get_entry
+from tests.support.tampering import assert_every_byte_matters, get_failed_check
 
 
 @pytest.fixture(scope="module")
@@ -36,26 +37,6 @@ def directory(consortium, tmp_path):
     directory = consortium.export_rounds(tmp_path / "bundle", 2)
     assert verify_export(directory, consortium.genesis).round == 2
     return directory
-
-
-def get_failed_check(path, consortium):
-    with pytest.raises(CheckError) as caught:
-        verify_export(path, consortium.genesis)
-    return caught.value.check
-
-
-def assert_every_byte_matters(path, export_path, consortium, step=1, matches=True):
-    original = path.read_bytes()
-    with open(path, "r+b", buffering=0) as file:
-        for offset in range(0, len(original), step):
-            os.pwrite(file.fileno(), bytes([original[offset] ^ 1 << offset % 8]), offset)
-            get_failed_check(export_path, consortium)
-            os.pwrite(file.fileno(), original[offset : offset + 1], offset)
-    for data in (b"", original[:-1], original[1:], original + b"\0", original + bytes(4), original * 2):
-        path.write_bytes(data)
-        get_failed_check(export_path, consortium)
-    path.write_bytes(original)
-    assert verify_export(export_path, consortium.genesis).matches is matches
 
 
 @pytest.mark.parametrize("name", [bundle.PROOF_FILE_NAME, bundle.BLOCKS_FILE_NAME])

@@ -117,4 +117,5 @@ def test_validator_votes_again_only_after_the_resumed_rounds_deadline():
     record = harness.consortium.create_close(harness.ledger.head, times_ms=[vote.time_ms] * 3)
     for signer in (1, 2):
         harness.receive(signer, replace(vote, signature=record.votes.signatures[signer]))
-    assert record in [entry.record for entry in harness.replica._pool.entries.values()]
+    harness.become_leader()
+    assert record in harness.get_proposed_records()

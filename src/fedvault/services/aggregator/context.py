@@ -15,7 +15,7 @@ from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.transfers import Transfers
 from fedvault.services.aggregator.initial_models import InitialModels
-from fedvault.services.aggregator.workers import Worker
+from fedvault.services.workers import Worker
 
 
 @dataclass(frozen=True, slots=True)

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from fedvault.coordination.view import RoundView
 from fedvault.services.aggregator.worker_reads import ReadingWorkspace, WorkerState
-from fedvault.services.aggregator.workers import Worker
 from fedvault.services.aggregator.workspace import Formula, MaskedFormula, ModelSlice, UpdateKey, Workspace
+from fedvault.services.workers import Worker
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.geometry import Geometry
 

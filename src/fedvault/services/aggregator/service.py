@@ -40,7 +40,6 @@ from fedvault.services.aggregator.key_rotation import confirm_group_key
 from fedvault.services.aggregator.slice_store import MemoryBudget, compute_slice_memory_limit
 from fedvault.services.aggregator.task_service import TaskService
 from fedvault.services.aggregator.worker_reads import WorkerState
-from fedvault.services.aggregator.workers import Worker, compute_worker_count, start_workers, watch_workers
 from fedvault.services.lifecycle import (
     ServerIdentity,
     ServiceOptions,
@@ -48,6 +47,7 @@ from fedvault.services.lifecycle import (
     run_server,
     run_with_restarts,
 )
+from fedvault.services.workers import Worker, compute_worker_count, start_workers, watch_workers
 from fedvault.shards.keys import derive_encryption_public_key
 from fedvault.transfers.link_limit import TrafficClass
 from fedvault.transfers.scheduler import UPLOAD

@@ -8,7 +8,7 @@ from fedvault.masking.inspection import check_inspection, list_inspection_jobs
 from fedvault.masking.rounds import MaskParameters
 from fedvault.runtime.host_resources import count_usable_cores
 from fedvault.runtime.tasks import gather_all
-from fedvault.services.aggregator.workers import Worker
+from fedvault.services.workers import Worker
 
 MAX_WORKER_COUNT = 32
 

@@ -81,7 +81,7 @@ class LedgerView:
             )
             await self._run_barrier()
 
-    async def _follow_heads(self, head: Head) -> None:
+    async def follow_heads(self, head: Head) -> None:
         while True:
             await self._retry_call(partial(self.ledger.wait_for_head, head.header.height + 1))
             head = self._publish_head()
@@ -100,4 +100,4 @@ class LedgerView:
 
     async def run(self) -> None:
         head = await self._run_barrier()
-        await gather_all([self._serve_barriers(), self._follow_heads(head), self._follow_blocks(head)])
+        await gather_all([self._serve_barriers(), self.follow_heads(head), self._follow_blocks(head)])

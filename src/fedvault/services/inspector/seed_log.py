@@ -54,7 +54,7 @@ class ReleaseEntry(Struct, frozen=True, tag="release"):
 Entry: TypeAlias = SeedsEntry | VerdictEntry | ReleaseEntry
 
 
-def _parse_entries(data: bytes) -> Iterator[tuple[Entry, int]]:
+def parse_entries(data: bytes) -> Iterator[tuple[Entry, int]]:
     """Yield each entry with its end. A sync covers all earlier entries, so none follows a torn one."""
     offset = 0
     while (start := offset + _FRAME.size) <= len(data):
@@ -80,7 +80,7 @@ class SeedLog:
             with open(self.path, "a+b", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
                 inherit_owner(file.fileno(), self.path)
                 file.seek(0)
-                entries = list(_parse_entries(data := file.read()))
+                entries = list(parse_entries(data := file.read()))
                 self._size = entries[-1][1] if entries else 0
                 if self._size < len(data):
                     logger.warning("dropping %d torn bytes of %s", len(data) - self._size, self.path)
@@ -141,7 +141,7 @@ class SeedStore:
             return None
         except OSError as error:
             raise UnavailableError(f"cannot read its seed log: {error.strerror}") from error
-        entries = (entry for entry, _ in _parse_entries(data) if isinstance(entry, SeedsEntry))
+        entries = (entry for entry, _ in parse_entries(data) if isinstance(entry, SeedsEntry))
         return next((self.decrypt_seeds(entry) for entry in entries if entry.claim == claim), None)
 
     def delete_expired_logs(self, now: float, current_paths: Collection[Path]) -> None:

@@ -29,7 +29,6 @@ from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.buffers import retain_freed_memory
 from fedvault.runtime.tasks import open_task_group
 from fedvault.services.access_log import AccessLog, check_log, log_event
-from fedvault.services.aggregator.workers import start_workers, watch_workers
 from fedvault.services.inspector.expansion import Expander, compute_worker_count
 from fedvault.services.inspector.ledger_view import LedgerView
 from fedvault.services.inspector.rounds import InspectedRound, compute_claim_digest
@@ -41,6 +40,7 @@ from fedvault.services.lifecycle import (
     run_server,
     run_with_restarts,
 )
+from fedvault.services.workers import start_workers, watch_workers
 
 T = TypeVar("T")
 
@@ -56,7 +56,7 @@ class InspectorService:
     def __init__(
         self, options: ServiceOptions, ledger: LedgerClient, expander: Expander, on_head: Callable[[], None]
     ) -> None:
-        self._options, self._ledger, self._expander, self._on_head = options, ledger, expander, on_head
+        self._options, self.ledger, self._expander, self._on_head = options, ledger, expander, on_head
         load_secrets = partial(options.home.load_secrets, options.key_name)
         self._store = SeedStore(options.data_directory / SEED_DIRECTORY_NAME, load_secrets)
         self._view = LedgerView(ledger, self._apply_head)
@@ -135,12 +135,12 @@ class InspectorService:
         return parts
 
     async def _disclose_seeds(self, peer: Identity, request: GetInvestigatedSeeds) -> bytes:
-        round_id, member, ledger = request.round_id, request.member, self._ledger.for_task(request.task)
+        round_id, member, ledger = request.round_id, request.member, self.ledger.for_task(request.task)
         if peer.role != "auditor":
             raise RefusedError(f"{peer.name} is not an auditor")
         await self._view.confirm_head()
         query = InvestigationQuery(round_id, member)
-        if peer.name not in await self._ledger.run_query(query, list[Name], self._ledger.head):
+        if peer.name not in await self.ledger.run_query(query, list[Name], self.ledger.head):
             raise RefusedError(
                 f"no approved investigation of {member!r} in round {round_id} names {peer.name}"
             )
@@ -167,7 +167,7 @@ class InspectorService:
 
     def _get_status(self) -> Status:
         head, counts = (
-            self._ledger.head,
+            self.ledger.head,
             [inspected.count_verdicts() for inspected, _ in self._rounds.values()],
         )
         gauges = {
@@ -186,15 +186,15 @@ class InspectorService:
         )
 
     def find_identity(self, peer_key: bytes) -> Identity | None:
-        return self._ledger.head.config.identities.get(peer_key)
+        return self.ledger.head.config.identities.get(peer_key)
 
     def handle_call(self, call: Call) -> object:
-        peer = self._ledger.head.config.identities[call.peer_key]
+        peer = self.ledger.head.config.identities[call.peer_key]
         match request := call.request:
             case GetStatus():
                 return self._get_status()
             case GetEpochProof(epoch):
-                return self._ledger.verifier.find_epoch_proof(epoch)
+                return self.ledger.verifier.find_epoch_proof(epoch)
             case InspectUpdate():
                 return self._approve_update(peer, request)
             case GetReleasedSeeds():
@@ -207,7 +207,7 @@ class InspectorService:
         """Only a confirmed head names the current rounds. Without one, seeds expire an interval late."""
         await self._view.changes.wait_until(lambda: self._head is not None, EXPIRY_INTERVAL_SECONDS)
         while True:
-            rounds = self._ledger.head.state.masked_rounds
+            rounds = self.ledger.head.state.masked_rounds
             current_paths = {self._store.get_log(item.round_id, item.context).path for item in rounds}
             await asyncio.to_thread(self._store.delete_expired_logs, time.time(), current_paths)
             await asyncio.sleep(EXPIRY_INTERVAL_SECONDS)

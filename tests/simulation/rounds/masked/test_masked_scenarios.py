@@ -89,7 +89,7 @@ def reuse_first_challenge():
     return lambda *arguments: challenges.setdefault(arguments[1], compute_challenge(*arguments))
 
 
-def abridge_every_report(view, report, previous, receiver, original=outbox._abridge_report):
+def abridge_every_report(view, report, previous, receiver, original=outbox.abridge_report):
     return original(view, report, None, receiver)
 
 
@@ -124,7 +124,7 @@ def add_without_subtracting(slice_sum, terms):
         ),
         (board.ReportBoard, "has_committee_without_seeds", lambda _: False, SELECTIVE_RELEASE, "no progress"),
         (unmasking, "SEED_TIMEOUT_SECONDS", 200.0, SELECTIVE_RELEASE, "too early"),
-        (outbox, "_abridge_report", abridge_every_report, LOSSY, "no progress"),
+        (outbox, "abridge_report", abridge_every_report, LOSSY, "no progress"),
     ],
     ids=[
         "unchecked_sum",

@@ -1,4 +1,4 @@
-"""The messages between an aggregator and a worker process, and the worker's event loop that answers them."""
+"""The messages between a server and a worker process, and the worker's event loop that answers them."""
 
 import asyncio
 import gc

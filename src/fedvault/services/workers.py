@@ -1,4 +1,4 @@
-"""The processes that read and add an aggregator's updates. Threads would contend for the interpreter lock."""
+"""The worker processes of an aggregator or inspector. Threads would contend for the interpreter lock."""
 
 import asyncio
 import logging
@@ -17,7 +17,7 @@ from typing import Any
 from fedvault.errors import UnavailableError
 from fedvault.runtime.host_resources import count_usable_cores
 from fedvault.runtime.tasks import gather_all
-from fedvault.services.aggregator.worker_calls import (
+from fedvault.services.worker_calls import (
     encode_cancellation,
     encode_message,
     receive_messages,
@@ -104,7 +104,7 @@ class Worker:
             with suppress(BlockingIOError):
                 del self._unsent[: self._calls.send(self._unsent)]
         except OSError:
-            # The worker has exited, which ends the aggregator.
+            # The worker has exited, which ends the server.
             self._unsent.clear()
         self._is_write_due = bool(self._unsent or self._queued)
         if self._is_write_due:
