@@ -27,8 +27,15 @@ one parent, it compared every pair of a member's updates.
 The outbox file is the only one about a pending update. What remains besides it is history: the reservation, the sketches, each adapter's privacy, the last
 uploaded and saved round, and the parents that refused calls have named.
 
-In a plaintext round, or if the parent has sketches of other rounds, the comparison precedes the upload. Otherwise it runs beside it. A node takes four
-uncertified shards of a member, so four refusals after an upload would lock the member out.
+The comparison runs beside the masking and encoding, and precedes the upload. A node takes four uncertified shards of a member, so
+four refusals after an upload would lock the member out.
+
+A model that tested the privacy broke the first definition of a near copy, a distance from an update of the same parent, in two ways.
+Members that repeat their training with half the step size give a sum whose double cancels the first one. So one parent's updates are
+now compared by direction. And a lying committee can certify a model that almost equals the parent, after which repeatable training
+gives almost the same adapters under another fingerprint. So a masked update is also compared with the home's last 256 sketches of any
+parent, by distance. The whole history would be 200 MB for each year. Direction was not used across parents: training toward one
+optimum could be refused in every round. That rate of false refusals was not measured for either rule.
 
 An update that is signed but has no outbox file, as in a home of 0.3, is still read back from its holders unless it is masked.
 

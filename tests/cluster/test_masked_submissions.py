@@ -311,3 +311,31 @@ def test_stale_head_starts_no_plaintext_upload_once_the_task_is_masked(cluster):
     ):
         assert client.submit_update(update, parent=parent, timeout=TIMEOUT).round_number == 2
     assert [path.suffix for path in cluster.get_home(MEMBER).glob("training/*/uploads/*")] == [".masked"]
+
+
+def test_multiple_of_a_decided_change_is_refused(cluster):
+    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
+    parent = client.get_model()
+    cluster.run_round()
+    execute_proposal(cluster, "--rollback", 0)
+    for factor in (0.5, 3, -1):
+        scaled = {name: values + factor * (update[name] - values) for name, values in parent.tensors.items()}
+        with pytest.raises(RefusedError, match="nearly equals that of round 1"):
+            client.submit_update(scaled, parent=parent, timeout=TIMEOUT)
+    assert len(cluster.run_round().manifest.inputs) == len(cluster.members)
+
+
+def test_near_copy_of_a_decided_adapter_is_refused_on_another_parent(cluster):
+    """A lying committee would choose the other parent so that the training gives this adapter."""
+    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
+    cluster.run_round()
+    parent = cluster.run_round()
+
+    def submit_blend(fraction):
+        other = cluster.create_update(MEMBER, 9, parent)
+        tensors = {name: values + fraction * (other[name] - values) for name, values in update.items()}
+        return client.submit_update(tensors, parent=parent, timeout=TIMEOUT)
+
+    with pytest.raises(RefusedError, match="nearly equals that of round 1"):
+        submit_blend(0.03)
+    assert submit_blend(0.3).round_number == 3

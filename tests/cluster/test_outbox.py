@@ -18,7 +18,9 @@ from fedvault.adapters.writer import save_adapter
 from fedvault.client.sketches import compute_sketch
 from fedvault.formats.encoding import encode
 from fedvault.formats.requests import ReadBarrier
+from fedvault.home.directory import Home
 from fedvault.home.privacy_log import PrivacyLog
+from fedvault.home.sketch_log import MIN_RECENT_COUNT, SketchEntry, SketchLog
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from fedvault.shards.fingerprints import compute_fingerprint
@@ -162,7 +164,7 @@ def test_power_loss_after_the_signature_loses_no_record_of_the_update(tmp_path):
         ):
             client.submit_update(update, parent=parent, timeout=TIMEOUT)
         volume.restore_power()
-        assert read_records() == expected and len(expected) == 4
+        assert read_records() == expected and len(expected) == 5
         with Client(home) as client:
             certificate = client.finish_update(parent, timeout=TIMEOUT)
         assert certificate.fingerprint == compute_fingerprint(get_payload(cluster, update)).hex()
@@ -297,6 +299,15 @@ def test_sketch_of_release_0_3_still_refuses_a_near_copy(cluster):
     assert PrivacyLog(cluster.get_client(MEMBER).home, "masked").has_other_privacy(
         compute_fingerprint(payload)
     )
+
+
+def test_recent_sketches_keep_the_latest_ones_in_a_bounded_file(create_cluster):
+    directory = create_cluster(start=False).get_home(MEMBER)
+    log, count = SketchLog(Home(directory), None), 2 * MIN_RECENT_COUNT + 3
+    for number in range(count):
+        log.add_entry(SketchEntry(number, bytes(32), b""), None)
+    entries = log.add_entry(SketchEntry(count, bytes(32), b""), ())
+    assert [item.round_id for item in entries] == list(range(MIN_RECENT_COUNT, count))
 
 
 def test_sketch_has_the_values_of_release_0_3():

@@ -1,15 +1,17 @@
-"""Refuses an update that nearly equals one which this home has submitted from the same parent.
+"""Refuses an update that nearly equals one which this home has submitted.
 
-Two models with some inputs in common reveal the others by their difference. The ledger refuses only an equal
-fingerprint, and repeated training can differ in its last bits. Two rounds share a parent after a rollback,
-after a round without a model, and in two tasks.
+Two sums with some inputs in common reveal the others by their difference. The ledger refuses only an equal
+fingerprint, and repeated training can differ in its last bits or its step size. Two rounds share a parent
+after a rollback, after a round without a model, and in two tasks. A lying committee can also certify a model
+that almost equals an earlier one.
 
 No adapter is uploaded both masked and in plaintext, from any parent, and no near copy of it either.
 """
 
 import asyncio
 import math
-from contextlib import suppress
+from collections.abc import Awaitable, Callable
+from typing import TYPE_CHECKING
 
 from fedvault.client.masked_updates import PinnedRound
 from fedvault.client.parents import read_parent_payload
@@ -24,8 +26,11 @@ from fedvault.home.sketch_log import SketchEntry, SketchLog
 from fedvault.ledger.authorization import RETRAINING_ADVICE
 from fedvault.runtime.tasks import gather_all
 
-# The radius of a near copy, as a fraction of an earlier update's distance from its parent. The same training
-# on other hardware stays far below it.
+if TYPE_CHECKING:
+    from fedvault.aggregation.kernels import Elements
+
+# The radius of a near copy, as a fraction of an update's distance from its parent. The same training on other
+# hardware stays far below it.
 NEAR_COPY_FRACTION = 0.1
 LOCK_POLL_SECONDS = 0.005
 
@@ -62,9 +67,11 @@ class NearCopyCheck:
         assert round_state.parent is not None
         self._session, self._round_state, self._update = session, round_state, update
         self._log = SketchLog(session.home, round_state.parent.fingerprint)
+        self._recent_log = SketchLog(session.home, None)
         self._privacy_log = PrivacyLog(session.home, "masked" if pinned.masked_round else "plaintext")
         self._parent_sketch: bytes | None = None
-        self._is_recorded = self._is_durable = False
+        self._change_norm: float | None = None
+        self._pending_syncs: list[Callable[[], None]] = []
 
     def _check_privacy(self, fingerprint: bytes, relation: str) -> None:
         if (log := self._privacy_log).has_other_privacy(fingerprint):
@@ -76,59 +83,88 @@ class NearCopyCheck:
 
     async def check_before_upload(self) -> None:
         """Raise RefusedError, or record what must precede the update's upload."""
-        fingerprint, is_plaintext = self._update.fingerprint, self._privacy_log.privacy == "plaintext"
-        self._check_privacy(fingerprint, "equals")
-        # A refusal after a masked upload discloses nothing, but uses up a part of the quota on the nodes.
-        if is_plaintext or self.has_candidates():
-            await self.record_update()
-        await asyncio.to_thread(self._privacy_log.add_upload, fingerprint)
+        self._check_privacy(fingerprint := self._update.fingerprint, "equals")
+        await self._record_update(skips_checks=False)
         # Of two simultaneous calls, at least one finds the other's record.
         self._check_privacy(fingerprint, "equals")
-        if is_plaintext:
+        if self._privacy_log.privacy == "plaintext":
             await self.record_durably()
 
-    def has_candidates(self) -> bool:
-        return self._log.has_other_rounds(self._round_state.round_id)
+    async def _read_parent_elements(self) -> "Elements":
+        parent = await read_parent_payload(self._session, self._round_state, self._update)
+        return self._session.model_layout.get_elements(parent)
 
-    async def _is_near_copy(self, sketch: bytes, earlier: bytes) -> bool:
-        from fedvault.client.sketches import compute_sketch, estimate_distance
+    def _get_update_elements(self) -> "Elements":
+        from fedvault.adapters.payload import PayloadLayout
+
+        return PayloadLayout(self._session.definition.spec).get_elements(self._update.payload)
+
+    async def _has_same_direction(self, entry: SketchEntry, earlier: SketchEntry) -> bool:
+        """For one parent. A multiple of an earlier change cancels in a multiple of the earlier sum."""
+        from fedvault.client.sketches import compute_sketch, estimate_sine
 
         if self._parent_sketch is None:
-            parent = await read_parent_payload(self._session, self._round_state, self._update)
-            elements = self._session.model_layout.get_elements(parent)
-            self._parent_sketch = await asyncio.to_thread(compute_sketch, elements)
-        radius = NEAR_COPY_FRACTION * estimate_distance(earlier, self._parent_sketch)
-        return estimate_distance(earlier, sketch) <= radius < math.inf
+            self._parent_sketch = await asyncio.to_thread(compute_sketch, await self._read_parent_elements())
+        return estimate_sine(entry.sketch, earlier.sketch, self._parent_sketch) <= NEAR_COPY_FRACTION
 
-    async def record_update(self, *, skips_checks: bool = False) -> None:
-        """Add the update's sketch, or raise RefusedError. Only a near copy needs the validators."""
+    async def _has_same_values(self, entry: SketchEntry, earlier: SketchEntry) -> bool:
+        """For any parents. The aggregators of two plaintext rounds read both updates anyway."""
+        from fedvault.client.sketches import compute_distance, estimate_distance
+
+        if self._privacy_log.privacy == "plaintext" and not self._privacy_log.has_other_privacy(
+            earlier.fingerprint
+        ):
+            return False
+        if self._change_norm is None:
+            elements = self._get_update_elements(), await self._read_parent_elements()
+            self._change_norm = await asyncio.to_thread(compute_distance, *elements)
+        return (
+            estimate_distance(entry.sketch, earlier.sketch)
+            <= NEAR_COPY_FRACTION * self._change_norm
+            < math.inf
+        )
+
+    async def _add_entry(
+        self,
+        log: SketchLog,
+        entry: SketchEntry,
+        is_near_copy: Callable[[SketchEntry, SketchEntry], Awaitable[bool]] | None,
+    ) -> None:
+        """Add `entry` to `log`, or raise RefusedError. Only a near copy needs the validators."""
+        compared = set[SketchEntry]()
+        while True:
+            try:
+                new = await asyncio.to_thread(log.add_entry, entry, compared if is_near_copy else None)
+            except BlockingIOError:
+                await asyncio.sleep(LOCK_POLL_SECONDS)
+                continue
+            if not (new and is_near_copy):
+                return
+            for earlier in new:
+                if await is_near_copy(entry, earlier):
+                    self._check_privacy(earlier.fingerprint, "nearly equals")
+                    await _refuse_input(self._session, earlier)
+            compared.update(new)
+
+    async def _record_update(self, *, skips_checks: bool) -> None:
         from fedvault.adapters.payload import PayloadLayout
         from fedvault.client.sketches import compute_sketch
 
-        layout, update = PayloadLayout(self._session.definition.spec), self._update
-        if self._is_recorded or not layout.matches(update.payload):
-            return
-        sketch = await asyncio.to_thread(compute_sketch, layout.get_elements(update.payload))
-        entry, compared = (
-            SketchEntry(self._round_state.round_id, update.fingerprint, sketch),
-            set[SketchEntry](),
-        )
-        while not self._is_recorded:
-            with suppress(BlockingIOError):
-                new = await asyncio.to_thread(self._log.add_entry, entry, None if skips_checks else compared)
-                for earlier in new:
-                    if await self._is_near_copy(sketch, earlier.sketch):
-                        self._check_privacy(earlier.fingerprint, "nearly equals")
-                        await _refuse_input(self._session, earlier)
-                compared.update(new)
-                self._is_recorded = not new
-                continue
-            await asyncio.sleep(LOCK_POLL_SECONDS)
+        if PayloadLayout(self._session.definition.spec).matches(self._update.payload):
+            sketch = await asyncio.to_thread(compute_sketch, self._get_update_elements())
+            entry = SketchEntry(self._round_state.round_id, self._update.fingerprint, sketch)
+            for log, is_near_copy in (
+                (self._log, self._has_same_direction),
+                (self._recent_log, self._has_same_values),
+            ):
+                await self._add_entry(log, entry, None if skips_checks else is_near_copy)
+                self._pending_syncs.append(log.sync)
+        await asyncio.to_thread(self._privacy_log.add_upload, self._update.fingerprint)
+        self._pending_syncs.append(self._privacy_log.sync)
 
     async def record_durably(self, *, skips_checks: bool = False) -> None:
-        if not self._is_durable:
-            await self.record_update(skips_checks=skips_checks)
-            await asyncio.to_thread(self._privacy_log.add_upload, self._update.fingerprint)
-            syncs = [self._privacy_log.sync, *([self._log.sync] if self._is_recorded else [])]
-            await gather_all(map(asyncio.to_thread, syncs))
-            self._is_durable = True
+        """Without `skips_checks`, `check_before_upload` has preceded the call."""
+        if skips_checks:
+            await self._record_update(skips_checks=True)
+        await gather_all(map(asyncio.to_thread, self._pending_syncs))
+        self._pending_syncs.clear()

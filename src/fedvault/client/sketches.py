@@ -30,6 +30,23 @@ def compute_sketch(elements: "Elements") -> bytes:
     return sums.tobytes()
 
 
+def compute_distance(first: "Elements", second: "Elements") -> float:
+    total, step = 0.0, BLOCK_ROWS * ROW_ELEMENTS
+    with np.errstate(all="ignore"):
+        for start in range(0, len(first), step):
+            difference = np.subtract(first[start : start + step], second[start : start + step], dtype="f8")
+            total += float(np.einsum("i,i", difference, difference))
+    return math.sqrt(total)
+
+
+def estimate_sine(first: bytes, second: bytes, origin: bytes) -> float:
+    """Return about the sine of the angle between two changes from `origin`; NaN if one is 0 or not finite."""
+    with np.errstate(all="ignore"):
+        left, right = (np.frombuffer(item, "<f8") - np.frombuffer(origin, "<f8") for item in (first, second))
+        cosine = (left * right).sum() / np.sqrt(np.square(left).sum() * np.square(right).sum())
+        return float(np.sqrt(np.maximum(1 - cosine**2, 0)))
+
+
 def estimate_distance(first: bytes, second: bytes) -> float:
     """Return about the Euclidean distance of the elements that have these sketches."""
     with np.errstate(all="ignore"):

@@ -282,7 +282,7 @@ class Submission:
         return SignedUpdate(session, head, encoded)
 
     async def sync_home(self) -> None:
-        """Make the outbox file and the sketch durable. Raise RefusedError for a near copy."""
+        """Make the outbox file and the sketch durable."""
         assert self._near_copies is not None
         await gather_all([_write_to_home(self._outbox.sync), self._near_copies.record_durably()])
 

@@ -1,6 +1,7 @@
-"""The sketches of the updates that a home has submitted from one parent, in any task.
+"""The sketches of the updates that a home has submitted, in any task.
 
-A file is named after the parent's fingerprint. It has records of RECORD_BYTES, each with its checksum.
+One file for each parent is named after its fingerprint. The file `recent` has the latest ones of all parents.
+A file has records of RECORD_BYTES, each with its checksum.
 """
 
 import fcntl
@@ -8,19 +9,20 @@ import logging
 import os
 import struct
 from collections.abc import Container
-from contextlib import suppress
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 from blake3 import blake3
 
 from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.formats.round_ids import RoundId, format_round_id, parse_round_id
 from fedvault.home.directory import Home
-from fedvault.runtime.files import create_directory, create_empty_file, sync_file
+from fedvault.runtime.files import create_directory, create_empty_file, sync_descriptor, sync_file
 
 SKETCH_BYTES = 3968
 RECORD_BYTES, _CHECKSUM_BYTES = 4096, 8
 _BODY = struct.Struct(f"88s32s{SKETCH_BYTES}s")
+# `recent` has between this many records and twice as many.
+MIN_RECENT_COUNT = 256
 
 logger = logging.getLogger(__name__)
 
@@ -39,9 +41,11 @@ def _encode_entry(entry: SketchEntry) -> bytes:
 
 
 class SketchLog:
-    def __init__(self, home: Home, parent: bytes) -> None:
+    """The file of `parent`, or `recent` for None."""
+
+    def __init__(self, home: Home, parent: bytes | None) -> None:
         directory = home.directory / "training" / home.genesis.consortium_id.hex()[:16] / "sketches"
-        self._path = directory / parent.hex()
+        self._path, self._is_recent = directory / (parent.hex() if parent else "recent"), parent is None
 
     def _create_error(self, error: Exception) -> InvalidInputError:
         return InvalidInputError(f"cannot use {self._path}, so the update was not submitted: {error}")
@@ -57,11 +61,15 @@ class SketchLog:
                 logger.warning("ignoring the damaged sketch at offset %d of %s", offset, self._path)
         return entries
 
-    def has_other_rounds(self, round_id: RoundId) -> bool:
-        """A hint, which takes no lock. `add_entry` reports an unreadable file."""
-        with suppress(OSError):
-            return any(item.round_id != round_id for item in self._decode_entries(self._path.read_bytes()))
-        return False
+    def _drop_oldest_records(self, file: BinaryIO, data: bytes) -> bytes:
+        """Return the new content. The kept records stay intact at their old offsets until the truncation."""
+        end = len(data) - len(data) % RECORD_BYTES
+        file.seek(0)
+        file.write(kept := data[end - MIN_RECENT_COUNT * RECORD_BYTES : end])
+        file.flush()
+        sync_descriptor(file.fileno(), self._path)
+        file.truncate()
+        return kept
 
     def add_entry(self, entry: SketchEntry, compared: Container[SketchEntry] | None) -> list[SketchEntry]:
         """Return the entries of other rounds that `compared` lacks. Without any, add `entry`.
@@ -80,6 +88,8 @@ class SketchLog:
                     if compared is not None and (new := [item for item in others if item not in compared]):
                         return new
                     if all(item[:2] != entry[:2] for item in entries):
+                        if self._is_recent and len(data) >= 2 * MIN_RECENT_COUNT * RECORD_BYTES:
+                            data = self._drop_oldest_records(file, data)
                         # The offset overwrites a record that a power loss has truncated.
                         file.seek(len(data) - len(data) % RECORD_BYTES, os.SEEK_SET)
                         file.write(_encode_entry(entry))
