@@ -120,6 +120,29 @@ def test_other_optimizer_with_state_before_its_first_step_needs_confirmation(cre
     assert task.client.get_round(1).updates == []
 
 
+@pytest.mark.parametrize("module_name", ["torch.optim", "schedulefree", "transformers.optimization"])
+def test_every_new_optimizer_of_a_library_is_accepted(module_name):
+    module = pytest.importorskip(module_name)
+    classes = [item for item in vars(module).values() if isinstance(item, type)]
+    classes = [item for item in classes if torch.optim.Optimizer in item.__mro__[1:]]
+    assert classes
+    for create_optimizer in classes:
+        layer = torch.nn.Embedding(8, 8, sparse=create_optimizer is torch.optim.SparseAdam)
+
+        def compute_loss(layer=layer):
+            layer.zero_grad()
+            with torch.enable_grad():
+                (loss := layer(torch.arange(8)).square().sum()).backward()
+            return loss.detach()
+
+        with observe_optimizers(clears_state=False):
+            optimizer = create_optimizer([layer.weight])
+            if hasattr(optimizer, "train"):
+                optimizer.train()
+            for _ in range(3):
+                optimizer.step(compute_loss)
+
+
 def test_state_is_cleared_only_on_the_calling_thread_and_only_once():
     own, other = (torch.optim.Adam([torch.zeros(2)]) for _ in range(2))
     for optimizer in (own, other):

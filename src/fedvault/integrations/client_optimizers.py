@@ -51,6 +51,11 @@ def observe_steps(before_step: StepHook, after_step: StepHook = lambda optimizer
         _hooks.before_step, _hooks.after_step = previous
 
 
+def _has_state(optimizer: Any) -> bool:
+    """`state` is a defaultdict, so a lookup, as in schedulefree's `train`, adds an empty entry."""
+    return any(not isinstance(entry, dict) or entry for entry in optimizer.state.values())
+
+
 @contextmanager
 def observe_optimizers(*, clears_state: bool, allow_unchecked_model: bool = False) -> Iterator[None]:
     """Raise InvalidInputError if the body, one training call, reuses an optimizer that is not persistent.
@@ -72,7 +77,7 @@ def observe_optimizers(*, clears_state: bool, allow_unchecked_model: bool = Fals
                 "call. Create it in each call, after loading the received arrays"
             )
         # Adagrad's constructor creates its sums of squared gradients.
-        elif optimizer.state and type(optimizer) is not Adagrad and not allow_unchecked_model:
+        elif _has_state(optimizer) and type(optimizer) is not Adagrad and not allow_unchecked_model:
             raise InvalidInputError(
                 f"{type(optimizer).__name__} is not Adam, AdamW or SGD, and has state before its first step, "
                 "which can hold earlier weights. If each call creates it after loading the received arrays, "
