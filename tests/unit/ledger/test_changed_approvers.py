@@ -39,7 +39,6 @@ def create_reader_change(update_readers):
 
 
 pytestmark = pytest.mark.usefixtures("skip_upgrades")
-only_version_3 = pytest.mark.parametrize("scenario", [3], indirect=True)
 
 
 @pytest.fixture(params=[3, 4])
@@ -113,12 +112,15 @@ def test_validators_alone_disable_a_submit_key_but_set_no_other(scenario):
 
 
 @pytest.mark.parametrize("key_name", ["admin", "submit", "client", "decryption", "validator"])
-def test_private_task_approves_new_trainer_keys_of_a_participant_with_the_validator_role(key_name):
-    scenario, names = Scenario(version=3), [f"member-{index:02}" for index in range(4, 7)]
+@pytest.mark.parametrize("version", [3, 4])
+def test_private_task_approves_new_trainer_keys_of_a_participant_with_the_validator_role(version, key_name):
+    """Version 4 also guards a participant's validator key, and each key of the aggregator member-00."""
+    scenario, names = Scenario(version=version), [f"member-{index:02}" for index in range(4, 7)]
     config = scenario.config.add_task(build_task_creation(scenario.ledger.head, "private", names).config)
     tallies = count_approvals(config, [replace_key(names[-1], key_name)], names[:1]).participants
-    assert tallies == ({} if key_name == "validator" else {"private": (names[:1], 2)})
-    assert not count_approvals(config, [replace_key("member-00", "client")], []).participants
+    assert tallies == ({} if (version, key_name) == (3, "validator") else {"private": (names[:1], 2)})
+    tallies = count_approvals(config, [replace_key("member-00", "client")], []).participants
+    assert tallies == ({} if version == 3 else {"private": ([], 2)})
 
 
 def test_version_2_asks_no_trainer(scenario):
@@ -145,10 +147,21 @@ def test_new_key_of_a_suspended_auditor_needs_two_thirds_of_the_trainers(scenari
     assert scenario.config != config and not scenario.state.proposals
 
 
+@pytest.fixture
+def unguarded_member(scenario):
+    """A member whose keys the validators alone can replace. In version 4, only a non-trainer is one."""
+    name = "member-06"
+    if scenario.config.version >= 4:
+        changes = formats.SetRoles(name, removed=("trainer",)), formats.AddMember(create_trainer(13))
+        scenario.commit(proposal := scenario.create_proposal(*changes))
+        scenario.approve(proposal, *range(1, 9))
+        assert name not in scenario.config.trainers
+    return name
+
+
 @pytest.mark.parametrize("key_name", ["admin", "aggregator", "aggregator-decryption"])
-@only_version_3
-def test_replaced_key_outdates_the_proposal_that_adds_its_aggregator(scenario, key_name):
-    name, aggregators = "member-06", scenario.config.aggregators
+def test_replaced_key_outdates_the_proposal_that_adds_its_aggregator(scenario, unguarded_member, key_name):
+    name, aggregators = unguarded_member, scenario.config.aggregators
     change = formats.SetAggregators(added=(name,), removed=aggregators[:1])
     scenario.commit(proposal := scenario.create_proposal(change))
     scenario.approve(proposal, 1, 2, 3, *range(7, 13))
@@ -185,9 +198,8 @@ def assert_risk_required(scenario, risk, *changes):
 
 
 @pytest.mark.parametrize("key_name", ["admin", "aggregator", "aggregator-decryption"])
-@only_version_3
-def test_new_aggregator_has_no_key_that_the_validators_alone_set(scenario, key_name):
-    name = "member-06"
+def test_new_aggregator_has_no_key_that_the_validators_alone_set(scenario, unguarded_member, key_name):
+    name = unguarded_member
     risk = replace_key_as_validators(scenario, name, key_name)
     change = formats.SetAggregators(added=(name,), removed=scenario.config.aggregators[:1])
     assert_risk_required(scenario, risk, change)
@@ -198,12 +210,12 @@ def test_new_aggregator_has_no_key_that_the_validators_alone_set(scenario, key_n
     assert name in scenario.config.aggregators
 
 
-@only_version_3
-def test_own_rotation_hides_no_key_replacement(scenario):
-    name = "member-06"
+def test_own_rotation_hides_no_key_replacement(scenario, unguarded_member):
+    name = unguarded_member
     risk = replace_key_as_validators(scenario, name, "decryption")
     scenario.commit(scenario.create_key_rotation(name, "decryption"))
-    assert_risk_required(scenario, risk, formats.SetParameters(update_readers="members"))
+    roles = [] if name in scenario.config.trainers else [formats.SetRoles(name, added=("trainer",))]
+    assert_risk_required(scenario, risk, *roles, formats.SetParameters(update_readers="members"))
 
 
 def test_participants_approvals_admit_no_member_whose_keys_were_replaced_afterwards():
