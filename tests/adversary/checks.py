@@ -146,16 +146,16 @@ class Checker:
             require(is_correct, f"models: model {current.number} is not the aggregate of its inputs")
 
     def _check_masked_model(self, current, model):
-        """The liar's words are zeros. A step is below a millionth of the largest weighted norm."""
-        parent, inputs = flatten_tensors(current.parent.tensors), model.manifest.inputs
+        """The liar's words are zeros. The others have equal weights and similar norms, so none is clipped.
+
+        A step is below a millionth of the largest norm.
+        """
+        parent = flatten_tensors(current.parent.tensors)
         deltas = [
-            (flatten_tensors(current.updates[item.member]) - parent)
-            * item.clip_factor
-            * (item.member != self.view.name)
-            for item in inputs
+            (flatten_tensors(current.updates[item.member]) - parent) * (item.member != self.view.name)
+            for item in model.manifest.inputs
         ]
-        weights = [item.weight for item in inputs]
-        step = max(weights) * max(map(np.linalg.norm, deltas)) / 1e6
+        weights, step = [1] * len(deltas), max(map(np.linalg.norm, deltas)) / 1e6
         assert_model_is_mean(flatten_tensors(model.tensors), parent, deltas, weights, step)
 
     def check_reader(self, name):

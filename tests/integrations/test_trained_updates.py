@@ -397,6 +397,20 @@ def test_resume_from_the_current_parent_submits_the_uninterrupted_update(member,
     assert compute_distance(update, member.copy_adapter(uninterrupted.model)) < LEARNING_RATE / 1000
 
 
+def test_resumed_round_submits_the_update_of_a_trainer_without_the_callback(member):
+    """The callback seeds every sampler that shuffles, so both Trainers read the rows in sequence."""
+    arguments = {"train_sampling_strategy": "sequential"}
+    reference = member.create_trainer(num_train_epochs=1, **arguments)
+    reference.remove_callback(FedvaultCallback)
+    load_adapter_tensors(reference.model, member.client.get_model().tensors)
+    reference.train()
+
+    member.train_until_crash(3, **arguments)
+    member.create_trainer(**arguments).train(resume_from_checkpoint=True)
+    update = member.client.get_update(member.first_round, MEMBER).tensors
+    assert compute_distance(update, member.copy_adapter(reference.model)) < LEARNING_RATE / 1000
+
+
 @pytest.mark.parametrize("steps_per_round", [None, STEPS_PER_EPOCH])
 @pytest.mark.parametrize("epoch_count", [1, 2])
 def test_resume_from_an_outdated_parent_submits_no_short_round(cluster, member, epoch_count, steps_per_round):

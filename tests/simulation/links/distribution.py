@@ -246,9 +246,9 @@ def list_cases(seed):
 
 def compute_excess_seconds(case, seconds):
     """Return the most by which a member's time exceeds the transfer on its own link."""
-    return max(
-        value - 8 * MODEL_BYTES / 1e6 / case.link_mbit.get(index, 1000) for index, value in seconds.items()
-    )
+    # A delta has 2 bytes for each float32 of the model.
+    megabits = 8 * MODEL_BYTES / 1e6 / (2 if case.is_masked else 1)
+    return max(value - megabits / case.link_mbit.get(index, 1000) for index, value in seconds.items())
 
 
 def describe_round(case, seconds, holder_seconds):

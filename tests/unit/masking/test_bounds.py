@@ -59,13 +59,16 @@ def test_warm_up_is_not_clipped(first_round):
 
 
 @pytest.mark.parametrize(
-    "medians", [[1] * 6, [1, 3, 5, 5, 4, 3], [1, 1, 1, 3, 3, 3], [1, 1, 1, 0.1, 0.1, 0.1]]
+    ("medians", "max_ratio"),
+    [([1] * 6, 2.2), ([1, 3, 5, 5, 4, 3], 2.2), ([1, 1, 1, 3, 3, 3], 2.2), ([1, 1, 1, 0.1, 0.1, 0.1], 2.7)],
 )
-def test_persistent_outliers_are_clipped_inputs_from_their_second_round(first_round, medians):
+def test_persistent_outliers_are_clipped_inputs_from_their_second_round(first_round, medians, max_ratio):
+    """After a fall of all norms, a client's last clip factor has a floor of 1/2, which gives 2.5 medians."""
     results = simulate_rounds(first_round, (create_norms(median, 5) for median in medians))
     assert [len(result) for result in results] == [30, 40, 40, 40, 40, 40]
     for result, median in zip(results[1:], medians[1:], strict=True):
-        assert 0.66 * median <= result["member-39"] <= 1.07 * median and result["member-00"] <= 2.7 * median
+        assert 0.66 * median <= result["member-39"] <= 1.07 * median
+        assert result["member-00"] <= max_ratio * median
 
 
 def test_outlier_keeps_its_clip_factor_while_absent(first_round):
