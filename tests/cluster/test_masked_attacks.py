@@ -1,9 +1,11 @@
 """Trainers, inspectors and aggregators lie in masked rounds. docs/masking.md has the rules that stop them."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fedvault.coordination import jobs
+from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import list_holders
 from fedvault.formats.encoding import encode
 from fedvault.formats.round_records import FailureRecord
@@ -12,8 +14,8 @@ from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
 from tests.support import faulty_aggregators as behaviors
 from tests.support.faulty_rounds import MANUAL_CLOSE
 from tests.support.faulty_servers import run_faulty, start_faulty
-from tests.support.masked_rounds import INSPECTORS, MASKED, MaskedRound, approve_any_norm
-from tests.support.masked_words import scale_words
+from tests.support.masked_rounds import INSPECTORS, MASKED, CraftedMaskedUpdate, MaskedRound, approve_any_norm
+from tests.support.masked_words import mask_words, scale_words
 
 LIAR = "member-03"
 
@@ -59,6 +61,31 @@ def test_false_projection_is_excluded(shared_cluster):
     words[-1] += 2**30
     current.craft_update(LIAR, words, projected).submit_record()
     finish_without_liar(current, "projection_mismatch")
+
+
+def test_copy_of_a_revoked_masked_update_reaches_no_model(shared_cluster):
+    """The copier reads the victim's masked words, and submits them unchanged under its own seeds."""
+    cluster, current, victim = shared_cluster, MaskedRound(shared_cluster), "member-00"
+    current.submit_updates([victim])
+    original = cluster.get_client(LIAR).get_update(current.number, victim, timeout=TIMEOUT)
+    cluster.get_client(victim).revoke_update(current.number, "test", timeout=TIMEOUT)
+    zeros = np.zeros(current.parameters.element_count, np.int32)
+    masks = current.craft_update(LIAR, zeros).masked
+    copied, own = (np.frombuffer(item.payload, np.int32)[-len(zeros) :] for item in (original, masks))
+
+    def submit_copy(projected_words):
+        arguments = masks.seeds, copied - own, original.masking.norm, projected_words
+        masked = mask_words(current.parameters, LIAR, *arguments)
+        assert masked.fingerprint.hex() == original.fingerprint
+        CraftedMaskedUpdate(cluster, LIAR, current.head, masked).submit_record()
+
+    with pytest.raises(InvalidInputError, match=r"inspectors refuse the update .* exceeds limit="):
+        submit_copy(None)
+    submit_copy(zeros)
+    others = [name for name in cluster.members if name not in (victim, LIAR)]
+    current.submit_updates(others)
+    current.close()
+    current.check_model(others, {LIAR: "projection_mismatch"})
 
 
 def test_announcement_with_another_challenge_excludes_no_update(shared_cluster, tmp_path):

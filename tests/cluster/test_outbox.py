@@ -250,7 +250,7 @@ def test_kept_update_of_release_0_3_is_submitted(cluster):
     assert not list(directory.glob("*-default"))
 
 
-@pytest.mark.parametrize("event", ["none", "damage", "other_parent", "release_0_2"])
+@pytest.mark.parametrize("event", ["none", "damage", "other_parent", "release_0_2", "unsigned_0_2"])
 def test_integrations_pending_directory_is_submitted_only_if_it_is_intact(cluster, event):
     client, directory = cluster.get_client(MEMBER), cluster.get_home(MEMBER) / "pending-updates"
     parent, update = client.get_model(), cluster.create_update(MEMBER, 1)
@@ -264,13 +264,13 @@ def test_integrations_pending_directory_is_submitted_only_if_it_is_intact(cluste
             parents=True
         )
         (signed / "1").write_text(compute_fingerprint(payload).hex())
-    else:
+    elif event != "unsigned_0_2":
         card += f" BLAKE3 of the weights: {blake3(payload).hexdigest()}"
     payload[-4] ^= event == "damage"
     directory.mkdir()
     save_adapter(directory / "round-1", payload, parent.spec, card)
     certificate = client.finish_update(parent, timeout=TIMEOUT)
-    expected = None if event in ("damage", "other_parent") else compute_fingerprint(payload).hex()
+    expected = compute_fingerprint(payload).hex() if event in ("none", "release_0_2") else None
     assert (certificate and certificate.fingerprint) == expected and not directory.exists()
 
 

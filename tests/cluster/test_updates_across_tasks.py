@@ -15,8 +15,10 @@ from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
 from fedvault.client import submission
 from fedvault.formats.requests import FingerprintQuery, GetEpochProof, ReadShard, RunQuery
+from fedvault.home.signing_log import reserve_round
 from fedvault.home.sketch_log import SketchLog
 from fedvault.network.pool import ConnectionPool
+from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
@@ -93,7 +95,7 @@ def test_comparison_with_another_task_opens_no_further_connection_pool(cluster, 
 
 def test_near_copy_in_a_task_created_during_the_upload_is_refused(cluster, tmp_path):
     cluster.run_round().save(tmp_path)
-    update, reserve_round = cluster.create_update(MEMBER, 2), submission.reserve_round
+    update = cluster.create_update(MEMBER, 2)
 
     def submit_copy_and_reserve(*arguments):
         create_task(cluster, "second", model=tmp_path)
@@ -155,6 +157,30 @@ def test_near_copy_of_an_update_without_a_certificate_yet_is_refused(cluster, tm
         submit_update(cluster, "default", update)
     assert_replay(cluster, "second", near_copy, "nearly equals that of round 2, which can become")
     assert submit_update(cluster, "second", cluster.create_update(MEMBER, 3)).round_number == 1
+    assert submit_update(cluster, "default", update).round_number == 2
+
+
+def reserve_without_stored_update(cluster, update):
+    """Reserve round 2 of `default` as release 0.2 did. No other process can read `update`."""
+    client = cluster.get_client(MEMBER, "default")
+    payload = build_payload(update, client.session.definition.spec)
+    reserve_round(client.home, 2, compute_fingerprint(payload))
+
+
+def test_retry_of_an_unreadable_update_is_refused_after_its_near_copy(cluster, tmp_path):
+    update, near_copy = create_near_copies(cluster, tmp_path)
+    reserve_without_stored_update(cluster, update)
+    submit_update(cluster, "second", near_copy)
+    assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
+
+
+def test_retry_of_an_unreadable_update_records_its_sketch(cluster, tmp_path):
+    update, near_copy = create_near_copies(cluster, tmp_path)
+    reserve_without_stored_update(cluster, update)
+    ledger = cluster.get_client(MEMBER, "default").session.ledger
+    with mock.patch.object(ledger, "submit_record", side_effect=CrashError), pytest.raises(CrashError):
+        submit_update(cluster, "default", update)
+    assert_replay(cluster, "second", near_copy, "nearly equals that of round 2, which can become")
     assert submit_update(cluster, "default", update).round_number == 2
 
 
