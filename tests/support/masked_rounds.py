@@ -67,10 +67,7 @@ class CraftedMaskedUpdate(CraftedUpdate):
 
 
 class MaskedRound(ControlledRound):
-    """A task's open masked round. `crafted` has the MaskedWords of the members that bypass the client.
-
-    Words are in units of the step only where the parent's values are within -1 and 1.
-    """
+    """A task's open masked round. `crafted` has the MaskedWords of the members that bypass the client."""
 
     def __init__(self, cluster, task="default"):
         super().__init__(cluster, task)

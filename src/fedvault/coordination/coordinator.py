@@ -309,7 +309,7 @@ class Coordinator:
         return (self._standbys.is_timed_out or agreement.has_conflict) and agreement.proof is None
 
     def _list_projection_jobs(self, timers: Timers) -> list[jobs.ProjectInput]:
-        partitions = self.view.own_partitions
+        partitions = self.view.ranked_partitions
         return self.inputs.select_projections(
             item.slices for item in partitions if self._needs_projections(item, timers)
         )

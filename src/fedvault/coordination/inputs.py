@@ -22,6 +22,8 @@ PEER_PRIORITY, CERTIFIED_PRIORITY, ANNOUNCED_PRIORITY, FIRST_STANDBY_PRIORITY = 
 # The plaintext of the unfinished reads with one priority. It bounds the memory of their ciphertext.
 MAX_READING_BYTES = 128 * 10**6
 MAX_READ_COUNT = 96
+# A worker cannot cancel a projection that it has been sent. A longer queue would delay the model's slices.
+MAX_PROJECTION_COUNT = 2
 # The older reads of one certified update count as at most MAX_STALLED_BYTES, so that its silent holders do
 # not leave the link idle. If they did not count, each STALLED_READ_SECONDS could add MAX_READING_BYTES.
 STALLED_READ_SECONDS = 5.0
@@ -227,12 +229,18 @@ class InputTable:
         return not partition.missing and self._members.isdisjoint(partition.unprojected)
 
     def select_projections(self, partitions: Iterable[range]) -> list[ProjectInput]:
-        """One job has all the `partitions` of an update, because each job expands its matrix."""
+        """One job has all the `partitions` of an update, because each job expands its matrix.
+
+        The inputs of earlier partitions go first.
+        """
         by_member: dict[str, list[range]] = {}
         for slices in partitions:
             for member in filter(self._is_required, self.get_partition(slices).unprojected):
                 by_member.setdefault(member, []).append(slices)
-        return [ProjectInput(self._statements[member], tuple(items)) for member, items in by_member.items()]
+        return [
+            ProjectInput(self._statements[member], tuple(items))
+            for member, items in islice(by_member.items(), MAX_PROJECTION_COUNT)
+        ]
 
     def add_read_failure(
         self, job: ReadInput, now: float, wait_seconds: float = 0.0, progress_seconds: float = 0.0

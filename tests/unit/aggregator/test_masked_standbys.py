@@ -52,3 +52,17 @@ def test_paused_demand_keeps_its_reads_and_starts_none():
     inputs.add_certified(second)
     assert inputs.select_reads([Demand(range(1), 1, is_paused=True)], Timers(0)) == reads
     assert len(inputs.select_reads([Demand(range(1), 1)], Timers(0))) == len(reads) + 1 == 2
+
+
+def test_backlog_is_projected_two_inputs_at_a_time_and_the_active_partition_first():
+    statements = [item.signed.statement for item in Round(privacy="masked").updates.values()]
+    inputs, active, standby = InputTable(1), range(1), range(1, 2)
+    inputs.set_members([item.member for item in statements], True)
+    for statement in statements:
+        inputs.add_certified(statement)
+        inputs.add_measurement(jobs.ReadInput(statement, standby, 0, False), MEASUREMENT)
+    inputs.add_measurement(jobs.ReadInput(statements[-1], active, 0, False), MEASUREMENT)
+    assert inputs.select_projections([active, standby]) == [
+        jobs.ProjectInput(statements[-1], (active, standby)),
+        jobs.ProjectInput(statements[0], (standby,)),
+    ]
