@@ -89,42 +89,43 @@ def test_near_copy_from_another_copy_of_the_home_is_refused(cluster, tmp_path):
         submit_near_copy(client, {name: values * (1 + 2**-20) for name, values in update.items()}, parent)
 
 
-def create_momentum_update(previous, parent, seed, momentum):
-    """The training is 1% of the last model's change, as at the end of a decaying schedule."""
-    generator, update = np.random.default_rng(seed), {}
-    for name, values in parent.tensors.items():
-        step = values - previous.tensors[name]
-        training = 0.01 * step.std() * generator.standard_normal(values.shape, np.float32)
-        update[name] = values + momentum * step + training
-    return update
+def repeat_round_with_momentum(create_cluster, training_ratio):
+    """Return a client, model 1, and a function that creates an update of it from a seed and a momentum.
 
-
-@pytest.fixture
-def momentum_models(create_cluster):
-    """A client, model 0, and model 1, which a rollback has restored after the member's input with seed 1."""
+    A rollback has restored model 1 after the member's input with seed 1 and momentum 0.8. The training's
+    size is `training_ratio` times that of the last model's change.
+    """
     cluster = create_cluster(plan={"momentum": 0.8})
-    previous, parent, client = (
-        cluster.get_client().get_model(),
-        cluster.run_round(),
-        cluster.get_client(MEMBER),
-    )
-    client.submit_update(create_momentum_update(previous, parent, 1, 0.8), parent=parent, timeout=TIMEOUT)
+    previous, parent = cluster.get_client().get_model(), cluster.run_round()
+
+    def create_update(seed, momentum):
+        generator, update = np.random.default_rng(seed), {}
+        for name, values in parent.tensors.items():
+            step = values - previous.tensors[name]
+            training = training_ratio * step.std() * generator.standard_normal(values.shape, np.float32)
+            update[name] = values + momentum * step + training
+        return update
+
+    client = cluster.get_client(MEMBER)
+    client.submit_update(create_update(1, 0.8), parent=parent, timeout=TIMEOUT)
     cluster.run_round(cluster.members[1:])
     execute_proposal(cluster, "--rollback", 1)
-    return client, previous, parent
+    return client, parent, create_update
 
 
 @known_issue
-def test_same_training_under_another_momentum_is_refused(momentum_models):
-    client, previous, parent = momentum_models
-    submit_near_copy(client, create_momentum_update(previous, parent, 1, 0.5), parent)
+def test_same_training_under_another_momentum_is_refused(create_cluster):
+    """The training is as large as the momentum term, so another momentum gives another direction."""
+    client, parent, create_update = repeat_round_with_momentum(create_cluster, 1.0)
+    submit_near_copy(client, create_update(1, 0.0), parent)
 
 
 @known_issue
-def test_new_training_that_is_small_beside_the_momentum_is_saved(momentum_models):
-    client, previous, parent = momentum_models
+def test_new_training_that_is_small_beside_the_momentum_is_saved(create_cluster):
+    """The training is as small as at the end of a decaying schedule."""
+    client, parent, create_update = repeat_round_with_momentum(create_cluster, 0.01)
     try:
-        client.submit_update(create_momentum_update(previous, parent, 2, 0.8), parent=parent, timeout=TIMEOUT)
+        client.submit_update(create_update(2, 0.8), parent=parent, timeout=TIMEOUT)
     except RefusedError as error:
         assert "nearly equals" in str(error)
         raise KnownIssueError("the momentum counts toward the radius of a near copy") from error
