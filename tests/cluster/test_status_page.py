@@ -13,6 +13,7 @@ import pytest
 from fedvault.errors import RefusedError
 from fedvault.runtime.dates import format_time
 from fedvault.runtime.text import format_duration
+from tests.cluster.browser_support import open_page, read_rows, wait_for_text
 from tests.cluster.governance_support import approve_proposal, execute_proposal
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.monitoring_support import fetch, open_monitor_process, run_monitor
@@ -29,36 +30,13 @@ WEIGHT, LAST_ROUND = 10581, 12
 
 @pytest.fixture
 def page():
-    """Fails the test after a dialog, a script error, a breach of the content policy or a foreign request.
-
-    Playwright occupies this thread's event loop, so a test lists this fixture after its cluster.
-    """
-    from playwright.sync_api import sync_playwright
-
-    with sync_playwright() as playwright:
-        page, problems = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page(), []
-        page.set_default_timeout(1000 * TIMEOUT)
-        page.on("request", lambda item: item.url.startswith("http://127.0.0.1:") or problems.append(item.url))
-        page.on("dialog", lambda dialog: problems.append(dialog.message))
-        page.on("pageerror", lambda error: problems.append(error))
-        page.on("console", lambda message: "Failed to load" in message.text or problems.append(message.text))
+    with open_page() as page:
         yield page
-    assert problems == []
 
 
 def start_servers(cluster):
     with ThreadPoolExecutor(1) as threads:
         threads.submit(cluster.start).result()
-
-
-def wait_for_text(page, selector, text):
-    """`text` is a string or a pattern. Return the element's whole text."""
-    return page.locator(selector).filter(has_text=text).first.inner_text()
-
-
-def read_rows(page, section):
-    rows = page.locator(f"#{section} tbody tr")
-    return rows.evaluate_all("rows => rows.map(row => [...row.cells].map(cell => cell.textContent))")
 
 
 @pytest.fixture(scope="module")
@@ -322,3 +300,6 @@ def test_audit_results_appear_on_their_round(history, page):
     wait_for_text(page, "#problems.error", "auditor-0 disputes round 5")
     page.click("text=All rounds")
     wait_for_text(page, "#round-5", "disputed")
+    execute_proposal(history.cluster, "--dismiss-dispute", "auditor-0")
+    page.goto(f"{history.url}rounds/5")
+    assert "disputed" not in wait_for_text(page, "#model dl", "dismissed dispute by auditor-0")

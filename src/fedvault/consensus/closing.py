@@ -69,6 +69,13 @@ class RoundCloser:
         deadline_ms = self._opened_ms + round(1000 * head.round_config.rounds.deadline_seconds)
         return self._cutoffs_ms.get(False, deadline_ms)
 
+    @property
+    def extended_deadline_ms(self) -> int | None:
+        """The deadline plus any wait for updates that replace revoked ones. Their arrival ends that wait."""
+        if (deadline_ms := self.deadline_ms) is None or False not in self._cutoffs_ms:
+            return deadline_ms
+        return deadline_ms + self._compute_extension_ms()
+
     def _compute_cutoff_ms(self, deadline_ms: int) -> int:
         """Return the cutoff of a round that gets its required updates now.
 

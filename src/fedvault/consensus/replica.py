@@ -139,7 +139,7 @@ class Replica:
 
     def get_deadline_ms(self, task: str) -> int | None:
         """Return the deadline of the task's open round, on the clock of `now_ms`."""
-        return self._closer.closers[task].deadline_ms
+        return self._closer.closers[task].extended_deadline_ms
 
     def get_time_left_ms(self, task: str) -> int:
         return self._closer.closers[task].get_time_left_ms()

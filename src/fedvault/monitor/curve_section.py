@@ -10,7 +10,8 @@ from fedvault.monitor.elements import Content, create_element, create_note, crea
 from fedvault.monitor.round_sections import UNKNOWN_TEXT
 
 WIDTH, HEIGHT = 330, 130
-LEFT, RIGHT, TOP, BOTTOM = 62, 322, 8, 108
+MIN_LEFT, RIGHT, TOP, BOTTOM = 62, 322, 8, 108
+LABEL_GAP, CHARACTER_WIDTH = 8, 7.5
 
 
 def _scale(value: float, low: float, high: float, start: float, end: float) -> str:
@@ -27,9 +28,12 @@ def _count_label_digits(low: float, high: float) -> int:
 def _render_curve(name: str, points: Sequence[CurvePoint]) -> Element:
     first, last = points[0], points[-1]
     low, high = min(item.lower_quartile for item in points), max(item.upper_quartile for item in points)
+    digit_count = _count_label_digits(low, high)
+    low_label, high_label = f"{low:.{digit_count}g}", f"{high:.{digit_count}g}"
+    left = max(MIN_LEFT, LABEL_GAP + round(CHARACTER_WIDTH * max(len(low_label), len(high_label))))
 
     def locate_point(point: CurvePoint, value: float) -> tuple[str, str]:
-        x = _scale(point.round_number, first.round_number, last.round_number, LEFT, RIGHT)
+        x = _scale(point.round_number, first.round_number, last.round_number, left, RIGHT)
         return x, _scale(value, low, high, BOTTOM, TOP)
 
     def create_label(text: str, x: int, y: int, anchor: str) -> Element:
@@ -50,15 +54,14 @@ def _render_curve(name: str, points: Sequence[CurvePoint]) -> Element:
         )
         for item, (x, y) in zip(points, medians, strict=True)
     ]
-    digit_count = _count_label_digits(low, high)
     chart = create_element(
         "svg",
         create_element("polygon", points=" ".join(map(",".join, band))),
         create_element("polyline", points=" ".join(map(",".join, medians))),
         *markers,
-        create_label(f"{high:.{digit_count}g}", LEFT - 8, TOP + 4, "end"),
-        create_label(f"{low:.{digit_count}g}", LEFT - 8, BOTTOM + 4, "end"),
-        create_label(f"model {first.round_number}", LEFT, HEIGHT - 4, "start"),
+        create_label(high_label, left - LABEL_GAP, TOP + 4, "end"),
+        create_label(low_label, left - LABEL_GAP, BOTTOM + 4, "end"),
+        create_label(f"model {first.round_number}", left, HEIGHT - 4, "start"),
         create_label(f"model {last.round_number}", RIGHT, HEIGHT - 4, "end"),
         viewBox=f"0 0 {WIDTH} {HEIGHT}",
         role="img",
@@ -79,13 +82,23 @@ def _describe_statuses(reports: Sequence[MetricsReport]) -> Iterator[str]:
             yield f"Model {numbers}{', not drawn' * (first.rolled_back_index is not None)}: {status}"
 
 
-def render_curves(reports: Sequence[MetricsReport] | None) -> Content:
-    """Abandoned models are only listed, because later ones do not descend from them."""
+def render_curves(
+    reports: Sequence[MetricsReport] | None, ranges: Sequence[range] = (), unknown_text: str = UNKNOWN_TEXT
+) -> Content:
+    """`reports` are those of the rounds in `ranges`.
+
+    Abandoned models are only listed, because later ones do not descend from them.
+    """
     if reports is None:
-        return create_section("curves", "Evaluations", create_note(UNKNOWN_TEXT))
+        return create_section("curves", "Evaluations", create_note(unknown_text))
     current = [item for item in reports if item.rolled_back_index is None]
     curves = compute_curves(current)
     figures = create_element("div", *(_render_curve(*item) for item in curves.items()), css="curves")
     notes = [*_describe_statuses(reports), *describe_omissions(current, curves)]
+    if len(ranges) > 1:
+        notes.append(
+            f"Of the rounds before {ranges[-1].start}, only a sample of {sum(map(len, ranges[:-1]))} is "
+            "shown. `fedvault metrics curves` has all of them."
+        )
     content = (create_note(*format_commands(note)) for note in notes)
     return create_section("curves", "Evaluations", figures, *content) if reports else None

@@ -29,6 +29,7 @@ T = TypeVar("T")
 MAX_CACHED_ROUNDS = 256
 MAX_CACHED_REASONS = 4096
 CURVE_ROUND_COUNT = 100
+SAMPLE_RANGE_LENGTH = 10
 REPORTS_PER_SECOND = 100
 
 
@@ -48,6 +49,31 @@ async def fetch_optional(operation: Awaitable[T], timeout: float) -> T | None:
 def _get_revision(head: Head) -> object:
     """Return what differs after each record that can change an ended round."""
     return head.state.last_revocation, head.state.rollbacks
+
+
+def _map_ineligible_trainers(head: Head) -> dict[str, str]:
+    """Return the task's suspended participants, and the trainers of its current round that have left it."""
+    config = head.config
+    suspended = [
+        member.name
+        for member in config.members
+        if member.state == "suspended" and member.name in config.weights and "trainer" in member.roles
+    ]
+    removed = head.round_config.trainers.keys() - config.trainers.keys()
+    return dict.fromkeys(sorted(removed), "removed") | dict.fromkeys(suspended, "suspended")
+
+
+def select_curve_rounds(last_number: int) -> list[range]:
+    """Return the last CURVE_ROUND_COUNT rounds, and as many earlier ones in evenly spaced ranges from 0.
+
+    A range has consecutive rounds, so it has a report also if members evaluate only every tenth model.
+    """
+    recent = range(last_number + 1)[-CURVE_ROUND_COUNT:]
+    if recent.start <= CURVE_ROUND_COUNT:
+        return [range(recent.stop)]
+    range_count = CURVE_ROUND_COUNT // SAMPLE_RANGE_LENGTH
+    starts = (index * recent.start // range_count for index in range(range_count))
+    return [*(range(start, start + SAMPLE_RANGE_LENGTH) for start in starts), recent]
 
 
 class History:
@@ -73,16 +99,18 @@ class History:
         if number == current.number:
             closed_at = results.convert_time(head.state.last_close_ms) if current.close_index else None
             value = replace(results.Round.from_state(current, None, None), closed_at=closed_at)
-            return RoundSummary(value, head.round_config)
+            return RoundSummary(value, head.round_config, _map_ineligible_trainers(head))
         revision, summary = self._rounds.get(round_id, (None, None))
         if summary is None or revision != _get_revision(head):
             value = await ledger_reads.get_round(ledger, number, head)
             if summary:
-                config = summary.config
+                summary = replace(summary, round=value)
             else:
                 state = await ledger_reads.get_round_state(ledger, head, number)
                 config = (await ledger.get_config(state.config_digest)).for_task(ledger.task)
-            summary = RoundSummary(value, config)
+                index = None if value.model else state.end_index
+                record = None if index is None else (await ledger.get_record(index)).record
+                summary = RoundSummary(value, config, end_index=index, end_record=record)
         self._rounds[round_id] = _get_revision(head), summary
         self._rounds.move_to_end(round_id)
         if len(self._rounds) > MAX_CACHED_ROUNDS:
@@ -141,7 +169,7 @@ class History:
         return tags
 
     async def list_reports(self, head: Head, last_number: int) -> list[results.MetricsReport]:
-        """Return the evaluations of CURVE_ROUND_COUNT rounds. A long list is refetched less often."""
+        """Return the evaluations of `select_curve_rounds`. A long list is refetched less often."""
         key, cached = (head.state.task, last_number), self._reports
         is_fresh = cached and (
             cached.record_count == head.state.record_count
@@ -149,8 +177,12 @@ class History:
         )
         if cached and is_fresh and cached.key == key:
             return cached.reports
-        first_number = max(last_number - CURVE_ROUND_COUNT + 1, 0)
-        reports = await list_metrics(self._ledger.for_task(key[0]), first_number, last_number, head)
+        ledger = self._ledger.for_task(key[0])
+        parts = await gather_all(
+            list_metrics(ledger, numbers[0], numbers[-1], head)
+            for numbers in select_curve_rounds(last_number)
+        )
+        reports = [report for part in parts for report in part]
         self._reports = _CachedReports(key, head.state.record_count, time.monotonic(), reports)
         return reports
 

@@ -90,12 +90,14 @@ def render_page(observation: Observation, consortium: str, title: str, *sections
         create_element("h1", create_element("a", consortium, href="/")),
         create_note(f"Seen by {observation.viewer}, {format_time(observation.time)}{records}"),
     )
-    disconnected = "The monitor does not answer, so this page is as old as the time above."
-    main = create_element(
-        "main",
+    disconnected = f"The monitor does not answer, so this page is from {format_time(observation.time)}."
+    banners = create_element(
+        "div",
         create_element("p", disconnected, id="disconnected", css="alert", role="alert", hidden=""),
         _render_staleness(observation),
-        _render_problems(observation),
-        *sections,
+        id="banners",
     )
-    return serialize_document(create_element("html", head, create_element("body", header, main), lang="en"))
+    main = create_element("main", _render_problems(observation), *sections)
+    return serialize_document(
+        create_element("html", head, create_element("body", header, banners, main), lang="en")
+    )

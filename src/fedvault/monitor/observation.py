@@ -1,7 +1,7 @@
 """What a home saw of the consortium at one time. Each value that could not be fetched is None."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from statistics import median_high
 from typing import TypeVar
@@ -11,6 +11,7 @@ from fedvault.client.storage_status import StorageStatus
 from fedvault.client.tasks import TaskSummary
 from fedvault.formats.config import Config
 from fedvault.formats.notable_changes import ChangeKind, NotableChange
+from fedvault.formats.records import Record
 from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.ledger.ancestry import Ancestry
 from fedvault.ledger.refusals import RefusalCause
@@ -26,15 +27,22 @@ class UnknownValueError(Exception):
 
 @dataclass(frozen=True, slots=True)
 class RoundSummary:
-    """A round, and the config with which it opened."""
+    """A round, and the config with which it opened.
+
+    In a current round, `ineligible` maps each trainer that can no longer submit to "suspended" or "removed".
+    `end_record` is the record that ended the round without a model, at `end_index`.
+    """
 
     round: results.Round
     config: Config
+    ineligible: Mapping[str, str] = field(default_factory=dict)
+    end_index: int | None = None
+    end_record: Record | None = None
 
     def get_outcomes(self) -> dict[str, str]:
         """Return each trainer's outcome. An update that was revoked after the close is still an input."""
         value = self.round
-        outcomes = dict.fromkeys(self.config.trainers, "missing")
+        outcomes = dict.fromkeys(self.config.trainers, "missing") | dict(self.ineligible)
         for entry in value.updates:
             is_revoked = (entry.revoked_index or math.inf) < (value.close_index or math.inf)
             outcomes[entry.member] = "revoked" if is_revoked else "saved"

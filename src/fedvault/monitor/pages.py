@@ -11,7 +11,7 @@ from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.monitor import round_sections, server_sections
 from fedvault.monitor.curve_section import render_curves
 from fedvault.monitor.elements import Content, create_element, create_note, create_section
-from fedvault.monitor.history import fetch_optional
+from fedvault.monitor.history import fetch_optional, select_curve_rounds
 from fedvault.monitor.layout import create_round_form, create_round_link, render_page
 from fedvault.monitor.observation import Observation, TaskObservation
 from fedvault.monitor.observer import Observer
@@ -36,7 +36,7 @@ class Pages:
         return Page(render_page(observation, self._observer.session.genesis.name, title, *sections), status)
 
     def _create_unknown_page(self, observation: Observation, title: str) -> Page:
-        section = create_section("absent", title, create_note(round_sections.UNKNOWN_TEXT))
+        section = create_section("absent", title, create_note(round_sections.describe_unknown(observation)))
         return self._create_page(observation, title, section, status=HTTPStatus.SERVICE_UNAVAILABLE)
 
     def _create_absence_page(self, observation: Observation, title: str, *content: Content) -> Page:
@@ -103,17 +103,20 @@ class Pages:
             ),
             self._fetch_reasons(entry.ledger_index for entry in head.state.rollbacks),
         )
+        unknown_text = round_sections.describe_unknown(observation)
         is_known = observation.has_quorum or head.header.height > 0
         return self._create_page(
             observation,
             f"{name}, round {current_number}" if task else "unknown",
             round_sections.render_tasks(observation, heads or observation.head.list_tasks(), name),
             round_sections.render_current_round(
-                head, await self._history.get_round(head, head.state.round.number), task
+                head, await self._history.get_round(head, head.state.round.number), task, observation.viewer
             ),
-            round_sections.render_rounds(head, last_number, rounds if is_known else None, tags),
-            render_curves(reports if observation.has_quorum else None),
-            round_sections.render_tags(head, tags if observation.has_quorum else None),
+            round_sections.render_rounds(head, last_number, rounds if is_known else None, tags, unknown_text),
+            render_curves(
+                reports if observation.has_quorum else None, select_curve_rounds(last_number), unknown_text
+            ),
+            round_sections.render_tags(head, tags if observation.has_quorum else None, unknown_text),
             round_sections.render_rollbacks(name, head.state.rollbacks, reasons),
             server_sections.render_privacy(observation, head),
             server_sections.render_servers(observation),
@@ -146,7 +149,11 @@ class Pages:
             return self._create_unknown_page(observation, title)
         value = summary.round
         reasons = await self._fetch_reasons(
-            [value.rolled_back_index, *(entry.revoked_index for entry in value.updates)]
+            [
+                value.rolled_back_index,
+                summary.end_index,
+                *(index for entry in value.updates for index in (entry.revoked_index, entry.erased_index)),
+            ]
         )
         warnings = warnings if observation.has_quorum else None
         section = render_round(head, summary, reasons, tags, audits, warnings, observation.evidence)

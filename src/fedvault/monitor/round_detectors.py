@@ -18,7 +18,7 @@ MIN_MODEL_WAIT_SECONDS = 10.0
 MAX_UNAUDITED_ROUNDS = 3
 
 
-def _describe_shortfall(config: Config, senders: Sequence[str]) -> str | None:
+def describe_shortfall(config: Config, senders: Sequence[str]) -> str | None:
     """Return what the updates of `senders` lack for a model."""
     if (missing_count := config.rounds.min_updates - len(senders)) > 0:
         return f"{missing_count} more update{'s' * (missing_count > 1)}"
@@ -37,7 +37,7 @@ def describe_wait(task: TaskObservation) -> str:
     if current.phase != "open":
         return "It waits for the aggregators' model." if current.number else "It waits for the initial model."
     remaining = None if remaining == math.inf else remaining
-    if shortfall := _describe_shortfall(head.round_config, current.list_senders()):
+    if shortfall := describe_shortfall(head.round_config, current.list_senders()):
         if remaining is None:
             return f"It waits for {shortfall}."
         tense = "is in {}" if remaining > 0 else "passed {} ago"
@@ -47,7 +47,7 @@ def describe_wait(task: TaskObservation) -> str:
         if remaining and remaining > 0
         else "It is due to close."
     )
-    if shortfall := _describe_shortfall(head.round_config, [item.member for item in current.get_input_set()]):
+    if shortfall := describe_shortfall(head.round_config, [item.member for item in current.get_input_set()]):
         text += f" Revoked updates are not usable, so without {shortfall} it ends without a model."
     return text
 

@@ -28,7 +28,19 @@ from fedvault.runtime.text import format_duration
 
 PAGE_ROUND_COUNT = 10
 OUTCOMES = ("input", "clipped", "saved", "excluded", "revoked", "missing")
-UNKNOWN_TEXT = "Unknown: too few validators answer, or they refuse this home."
+UNKNOWN_TEXT = "Unknown: too few validators answer."
+OWN_OUTCOME_TEXTS = {
+    "saved": "Your update is saved.",
+    "missing": "You have no saved update in this round.",
+    "revoked": "Your update is revoked.",
+    "suspended": "You are suspended.",
+    "removed": "You no longer train in this task.",
+}
+
+
+def describe_unknown(observation: Observation) -> str:
+    """Return the text of a section whose values the validators did not give."""
+    return f"Unknown: {observation.access_error}." if observation.access_error else UNKNOWN_TEXT
 
 
 def render_tasks(observation: Observation, heads: Sequence[Head], selected: str) -> Content:
@@ -50,7 +62,9 @@ def render_tasks(observation: Observation, heads: Sequence[Head], selected: str)
     return create_section("tasks", "Tasks", create_element("nav", *links)) if len(links) > 1 else None
 
 
-def render_current_round(head: Head, summary: RoundSummary, task: TaskObservation | None) -> Element:
+def render_current_round(
+    head: Head, summary: RoundSummary, task: TaskObservation | None, viewer: str
+) -> Element:
     """`task` is None without a quorum, when `head` may be old."""
     name, number = head.state.task, summary.round.round_number
     if task is None:
@@ -71,24 +85,19 @@ def render_current_round(head: Head, summary: RoundSummary, task: TaskObservatio
             "current", f"Task {name}", create_element("p", create_badge("finished"), *last_model)
         )
     outcomes = summary.get_outcomes()
-    for member in head.config.members:
-        if (
-            member.state == "suspended"
-            and member.name in head.config.weights
-            and "trainer" in member.roles
-            and outcomes.get(member.name, "missing") == "missing"
-        ):
-            outcomes[member.name] = "suspended"
     counts = Counter(outcomes.values())
     revoked = f", {counts['revoked']} revoked" if counts["revoked"] else ""
-    expected_count = len(outcomes) - counts["suspended"]
+    expected_count = len(outcomes) - counts["suspended"] - counts["removed"]
     progress = (
         f" {counts['saved']} of {expected_count} saved{revoked}; {summary.config.rounds.min_updates} needed."
     )
+    own_text = OWN_OUTCOME_TEXTS.get(outcomes.get(viewer, ""))
     members = [
         create_element(
             "li",
-            f"{member}: {outcome}" if outcome in ("suspended", "revoked") else member,
+            member,
+            " (you)" if member == viewer else None,
+            None if outcome in ("saved", "missing") else f": {outcome}",
             css=f"badge {outcome}",
             title=outcome,
             aria_label=f"{member}: {outcome}",
@@ -103,8 +112,9 @@ def render_current_round(head: Head, summary: RoundSummary, task: TaskObservatio
             create_badge(summary.round.state if task.is_running else "paused"),
             progress if number else None,
             " ",
-            describe_wait(task),
+            create_element("span", describe_wait(task), css="wait"),
         ),
+        create_element("p", create_element("strong", own_text), id="own") if number and own_text else None,
         create_element("ul", *members, css="members") if number else None,
     )
 
@@ -135,7 +145,11 @@ def _render_strip(summary: RoundSummary) -> Content:
 
 
 def render_rounds(
-    head: Head, last_number: int, rounds: Sequence[RoundSummary] | None, tags: Mapping[str, int] | None
+    head: Head,
+    last_number: int,
+    rounds: Sequence[RoundSummary] | None,
+    tags: Mapping[str, int] | None,
+    unknown_text: str = UNKNOWN_TEXT,
 ) -> Element:
     """`rounds` starts at `last_number`, and has one more than is shown, for the last row's duration."""
     name, current_number = head.state.task, head.state.last_opened_round
@@ -168,7 +182,13 @@ def render_rounds(
     return create_section(
         "rounds",
         "Rounds",
-        create_note(UNKNOWN_TEXT) if rounds is None else table,
+        create_note(
+            f"This list ends at round {last_number}, and gains no new rounds. ",
+            create_element("a", f"Latest: round {current_number}", href=build_task_path(name)),
+        )
+        if last_number < current_number
+        else None,
+        create_note(unknown_text) if rounds is None else table,
         create_element(
             "div", create_round_form(name), *links, create_note(*map(create_badge, OUTCOMES)), css="tools"
         ),
@@ -197,7 +217,7 @@ def render_rollbacks(
     return create_section("rollbacks", "Rollbacks", table) if rows else None
 
 
-def render_tags(head: Head, tags: Mapping[str, int] | None) -> Content:
+def render_tags(head: Head, tags: Mapping[str, int] | None, unknown_text: str) -> Content:
     items = [
         create_element(
             "span",
@@ -210,5 +230,5 @@ def render_tags(head: Head, tags: Mapping[str, int] | None) -> Content:
         )
         for tag, number in reversed(dict(tags or {}).items())
     ]
-    content = create_note(UNKNOWN_TEXT) if tags is None else create_element("nav", *items)
+    content = create_note(unknown_text) if tags is None else create_element("nav", *items)
     return create_section("tags", "Tags", content) if tags != {} else None

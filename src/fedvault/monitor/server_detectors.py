@@ -298,7 +298,11 @@ def detect_missing_shards(observation: Observation) -> Iterator[Finding]:
             message += f"; {status.repair.blocked_shard_count:,} shards have no active node to move to"
             fix = "Reinstate or add nodes, or raise member_cap or region_cap"
         elif status.repair.pending_shard_count:
-            fix = "Watch `fedvault storage status`, and see 'Repair does not finish' in docs/storage.md"
+            fix = (
+                "Watch `fedvault storage status`, and see 'Repair does not finish' in docs/storage.md"
+                if status.repair.remaining_seconds is None
+                else "Repair is running, and `fedvault storage status` shows its progress"
+            )
         else:
             fix = "Repair starts once the nodes that are down are declared lost"
         yield Condition.BLOBS_DEGRADED.create_finding(None, message, fix)

@@ -23,7 +23,7 @@ from fedvault.monitor.elements import (
 )
 from fedvault.monitor.layout import create_round_link
 from fedvault.monitor.observation import Observation
-from fedvault.monitor.round_sections import UNKNOWN_TEXT
+from fedvault.monitor.round_sections import describe_unknown
 from fedvault.monitor.server_detectors import describe_failure
 from fedvault.remote.status_probes import Probe
 from fedvault.runtime.text import format_duration
@@ -88,7 +88,7 @@ def render_servers(observation: Observation) -> Element:
 def render_privacy(observation: Observation, head: Head) -> Element:
     """Say who can read the updates of the current round of the task that `head` selects."""
     if not observation.has_quorum:
-        return create_section("privacy", "Privacy", create_note(UNKNOWN_TEXT))
+        return create_section("privacy", "Privacy", create_note(describe_unknown(observation)))
     config = head.round_config
     lines = [f"Updates are {config.rounds.privacy}. Who can read them: {describe_update_readers(config)}."]
     if config.is_masked:
@@ -101,7 +101,11 @@ def render_privacy(observation: Observation, head: Head) -> Element:
 
 def render_storage(observation: Observation) -> Element:
     if (count := observation.blobs) is None:
-        text = f"Unknown: {observation.get_error('blobs')}." if observation.has_quorum else UNKNOWN_TEXT
+        text = (
+            f"Unknown: {observation.get_error('blobs')}."
+            if observation.has_quorum
+            else describe_unknown(observation)
+        )
         return create_section("storage", "Stored blobs", create_note(text))
     status, progress = count.status, count.status.repair
     healthy_count = status.blob_count - status.degraded_count
@@ -136,7 +140,8 @@ def render_storage(observation: Observation) -> Element:
 
 
 def _render_evidence_entry(entry: Evidence) -> Element:
-    command = f"`fedvault audit export-record --index {entry.ledger_index} --output proof`"
+    path = f"proof-{entry.ledger_index}"
+    command = f"`fedvault audit export-record --index {entry.ledger_index} --output {path}`"
     return create_element(
         "li",
         f"{describe_evidence(entry)} in ",
@@ -144,7 +149,7 @@ def _render_evidence_entry(entry: Evidence) -> Element:
         describe_task(entry.task),
         create_note(
             *format_commands(
-                f"To verify it, run {command}, then `fedvault audit verify proof --genesis genesis.json`"
+                f"To verify it, run {command}, then `fedvault audit verify {path} --genesis genesis.json`"
             )
         ),
     )
@@ -153,7 +158,7 @@ def _render_evidence_entry(entry: Evidence) -> Element:
 def render_evidence(observation: Observation) -> Element:
     if not (entries := observation.evidence):
         return create_section(
-            "evidence", "Evidence", create_note(UNKNOWN_TEXT if entries is None else "None.")
+            "evidence", "Evidence", create_note(describe_unknown(observation) if entries is None else "None.")
         )
     items = [*map(_render_evidence_entry, entries[: -MAX_EVIDENCE_COUNT - 1 : -1])]
     remainder = format_commands(f"The latest of {len(entries)}: run `fedvault evidence list`.")

@@ -118,6 +118,7 @@ def test_revocation_does_not_keep_a_round_open_for_members_that_are_down(harness
     """Its sender cannot submit again in that round, so only the next one can get a model."""
     commit_revoked_updates(harness, 0)
     commit_updates(harness, *range(1, 7))
+    assert harness.replica.get_deadline_ms("default") == harness.now_ms + 3 * DEADLINE_MS
     harness.advance_time(3 * DEADLINE_MS - 1)
     assert not harness.get_sent(CloseVote)
     harness.advance_time(1)
