@@ -63,6 +63,8 @@ def test_open_round_has_the_ledgers_members_and_deadline(create_cluster, aggrega
                 page.goto(url + path)
                 assert LONG_NAME in page.inner_text("main")
                 assert [get_overflow(page, width) for width in (1280, 1010, 390)] == [0, 0, 0]
+            if cluster.genesis.config.is_masked:
+                assert {row[0]: row[-3:-1] for row in read_rows(page, "servers")}["neutral"] == ["", ""]
             page.evaluate("scrollTo(0, document.body.scrollHeight)")
         box = page.wait_for_selector("#disconnected").bounding_box()
         assert page.evaluate("scrollY") > 400 and 0 <= box["y"] <= 400 - box["height"]

@@ -9,6 +9,7 @@ from fedvault.formats.governance import ApprovalRecord, ProposalRecord, RollBack
 from fedvault.formats.plans import format_plan
 from fedvault.formats.records import get_record_kind
 from fedvault.formats.round_records import ExclusionRecord, FailureRecord, ModelRecord
+from fedvault.ledger.retractions import find_rollback_index
 from fedvault.monitor.change_detectors import describe_evidence
 from fedvault.monitor.elements import (
     Content,
@@ -102,7 +103,7 @@ def _describe_end(head: Head, summary: RoundSummary, reasons: Mapping[int, str |
 
 def _render_audit(head: Head, audit: Audit) -> Element:
     """The state keeps a dispute until a proposal dismisses it or, before version 3, abandons its rounds."""
-    is_dismissed = (
+    is_closed = (
         audit.result == "disputed"
         and audit.ledger_index < head.state.record_count
         and not any(
@@ -111,8 +112,9 @@ def _render_audit(head: Head, audit: Audit) -> Element:
             for item in head.state.disputes
         )
     )
-    badge = create_badge("dismissed" if is_dismissed else audit.result)
-    text = f" {'dispute ' * is_dismissed}by {audit.auditor} "
+    is_abandoned = find_rollback_index(head.state.rollbacks, audit.round_number) is not None
+    badge = create_badge(("closed" if is_abandoned else "dismissed") if is_closed else audit.result)
+    text = f" {'dispute ' * is_closed}by {audit.auditor} "
     return create_element("div", badge, text, create_user_text(audit.detail))
 
 
@@ -151,7 +153,9 @@ def render_round(
     if plan := summary.config.task.plan:
         facts["Plan"] = [create_user_text(format_plan(plan))]
     if model and model.parent:
-        facts["Rule"] = [f"{model.rule} of {len(model.inputs)} inputs"]
+        facts["Rule"] = [
+            f"{model.rule} of {len(model.inputs)}{' masked' * (model.privacy == 'masked')} inputs"
+        ]
     if value.state == "ended":
         facts["Audits"] = [_render_audit(head, item) for item in audits or ()] or [
             "unknown" if audits is None else "none"

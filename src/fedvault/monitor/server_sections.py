@@ -38,10 +38,10 @@ def _render_ready_count(probes: Sequence[Probe]) -> Content:
     return create_badge(f"{ready_count} of {len(probes)}", css) if probes else None
 
 
-def _sum_gauge(probes: Sequence[Probe], key: str) -> str:
-    """A server reports its own figures, so they may be anything."""
-    values = (probe.status.gauges.get(key, 0) for probe in probes if probe.status)
-    return decimal(int(sum(value for value in values if 0 <= value < 1e18)))
+def _sum_gauge(probes: Sequence[Probe], key: str) -> str | None:
+    """Return None if no server reports `key`. A server reports its own figures, so they may be anything."""
+    values = [probe.status.gauges[key] for probe in probes if probe.status and key in probe.status.gauges]
+    return decimal(int(sum(value for value in values if 0 <= value < 1e18))) if values else None
 
 
 def render_servers(observation: Observation) -> Element:
