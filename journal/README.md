@@ -24,6 +24,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2051 What an inspector stores](2051-what-an-inspector-stores.md) | One append-only file for each round has its seeds, challenges and release. | Holds |
 | [2070 One outbox file](2070-one-outbox-file.md) | Every call sends the round's first adapter, and near copies are found in the home's own sketches. | Holds |
 | [2071 The steps of a submission](2071-the-steps-of-a-submission.md) | No read barrier, the home's syncs beside the network, and pair masks during training. | Holds |
+| [2090 Masked rounds in the one coordinator](2090-masked-rounds-in-the-coordinator.md) | The square sum follows the attested rows, any committee can report missing seeds, and idle workers expand masks. | Holds |
+| [2091 Standbys project on demand](2091-standbys-project-on-demand.md) | A standby projects only after a conflict or timeout, two inputs at a time. | Holds |
+| [2092 Projections travel before the close](2092-projections-travel-early.md) | The final report has only the hashes of the projections that were sent before. | Holds |
+| [2093 One standby reads ahead](2093-one-standby-reads-ahead.md) | In a masked round, the first standby reads while its machine keeps up, and computes too. The second waits for a timeout. | Holds |
 | [2110 The model delta](2110-the-model-delta.md) | A member verifies a delta by the slice that it gives. A home keeps each task's parent in a file that every read verifies. | Holds |
 | [2111 The end of a masked round](2111-the-end-of-a-masked-round.md) | Members avoid the aggregators that compute last. A model is still stored before it is certified. | Holds |
 | [2130 The replay of masked rounds](2130-replay-of-masked-rounds.md) | A replay needs only the model record's seeds. The history checker recomputes masked models from the plaintext, and found a salt that two adapters shared. | Holds |
