@@ -23,6 +23,22 @@ In plaintext the first is harmless, because a high bound for a correct trainer c
 - **The last clip factor has a floor:** `min(1/2, ordinary norm / norm)`. A persistent outlier of 5 times the median still passes a tenfold
   fall of all norms, at 2.5 medians instead of 2. One above 8 times is then excluded once.
 
+## A second tester
+
+Another model then found two ways in which correct updates still rounded to zero. Both come from a `step` far above the real norms.
+
+- **Weights 70:1 with equal norms, and no liar.** The large trainer's bound was 48 median norms, so `step` grew as weight^1.75. At 15M values
+  the small trainers' words had errors of 83% in round 2 and 23% afterwards. A listed trainer's bound is now at most twice its own norm, or
+  twice the median.
+- **One correct trainer diverged by 30,000 times, one was late, and the liar declared the same norm.** The median was then a correct norm,
+  but a useless one. A baseline now lists at most 32 times an input's clipped norm. A true jump of all norms by over 2,000 times is
+  therefore clipped in two rounds instead of one.
+
+Excluding every update whose words are below half a step was rejected: with 168M values and weights of 100:1, the small trainers always are.
+With weights of 57:1 and 15M values of about 1e-4, the small trainers' sum was off by 41%, 63% and 16% in rounds 1 to 3, and is now off by 41%, 3%
+and 16%. Round 1 still has the coarse step of `initial_bound`. In round 3 the large trainer is not in the baseline, so it has its full bound:
+otherwise every return after a missed round would be clipped.
+
 ## Rejected
 
 - Dropping the last clip factor. Every persistent outlier would be excluded in round 2, whose growth is 4, and after each fall.

@@ -45,6 +45,7 @@ class Decision:
     norms: dict
     over_bound: list
     growth: float
+    baseline_norms: dict
 
 
 class MaskedRounds:
@@ -69,8 +70,10 @@ class MaskedRounds:
         norms = {member: item["norm"] for member, item in claims.items()}
         factors = {member: item["clip_factor"] for member, item in claims.items()}
         parent = self.decisions.get(reference.get_parent(number)["round"])
-        growth = rules.compute_growth(norms, parent.norms if parent else {})
-        return Decision(norms, rules.list_over_bound(norms, factors, self.weights[number]), growth)
+        growth = rules.compute_growth(norms, parent.baseline_norms if parent else {})
+        over_bound = rules.list_over_bound(norms, factors, self.weights[number])
+        input_factors = {member: factors[member] for member in factors.keys() - over_bound}
+        return Decision(norms, over_bound, growth, rules.limit_norms(norms, input_factors))
 
     def _iterate_baselines(self, round_number):
         """Yield each earlier baseline, the latest first, with the weights of the round that followed it."""
@@ -83,11 +86,13 @@ class MaskedRounds:
                 yield decision, self.weights[number + 1]
 
     def compute_bounds(self, number, element_count):
-        baseline = next(((item.norms, item.growth) for item, _ in self._iterate_baselines(number)), None)
+        baseline = next(
+            ((item.baseline_norms, item.growth) for item, _ in self._iterate_baselines(number)), None
+        )
         return rules.compute_bounds(baseline, self.weights[number], 0.01 * math.sqrt(element_count))
 
     def compute_min_clip_factor(self, number, member, norm):
-        baseline = next((item.norms for item, _ in self._iterate_baselines(number)), {})
+        baseline = next((item.baseline_norms for item, _ in self._iterate_baselines(number)), {})
         ordinary_norm = rules.compute_median_bound(member, baseline, self.weights[number]) / 2
         return min(0.5, ordinary_norm / norm) if norm else 0.5
 
@@ -95,8 +100,8 @@ class MaskedRounds:
         for decision, weights in self._iterate_baselines(number):
             if member not in weights:
                 break
-            if norm := decision.norms.get(member):
-                return min(rules.compute_median_bound(member, decision.norms, weights) / norm, 1.0)
+            if norm := decision.baseline_norms.get(member):
+                return min(rules.compute_median_bound(member, decision.baseline_norms, weights) / norm, 1.0)
         return 1.0
 
     def check_exclusions(self, number, excluded):

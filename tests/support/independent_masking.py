@@ -33,8 +33,20 @@ def compute_median_bound(member, norms, sizes):
 def compute_bounds(baseline, sizes, initial_bound):
     """`baseline` is (norms by member, growth), or None."""
     norms, growth = baseline or ({}, 1.0)
-    bounds = {name: growth * compute_median_bound(name, norms, sizes) for name in sizes}
+    bounds = {name: compute_median_bound(name, norms, sizes) for name in sizes}
+    for name in norms.keys() & sizes.keys():
+        if bounds[name] < math.inf:
+            bounds[name] = min(bounds[name], 2 * max(norms[name], median_low(norms.values())))
+    bounds = {name: growth * bound for name, bound in bounds.items()}
     return {name: bound if bound < math.inf else initial_bound for name, bound in bounds.items()}
+
+
+def limit_norms(norms, input_factors):
+    """Return the baseline's norms, given a decision's norms and the clip factors of its inputs."""
+    return {
+        name: norm and max(norm * min(32 * input_factors.get(name, 1), 1), 2.0**-64)
+        for name, norm in norms.items()
+    }
 
 
 def compute_step(bounds, weights):

@@ -522,7 +522,9 @@ class MaskedTask:
         return None if parent is None else self.compute_model(ended, parent, total, sizes)
 
     def advance_baseline(self, ended):
-        norms = ended.decision[2][1]
+        listed, growth = ended.decision[2][1]
+        factors = {item[0]: item[3] for item in ended.decision[3]}
+        norms = list(masking.limit_norms(dict(listed), factors).items()), growth
         if ended.manifest and ended.manifest[-1]:
             self.parent_norms, self.later_norms = norms, None
         elif len(norms[0]) >= ended.config["rounds"]["min_updates"]:

@@ -11,7 +11,7 @@ from fedvault.formats.masking import PROJECTION_BYTES
 from fedvault.formats.spec import AdapterSpec, TensorSpec, build_masked_header
 from fedvault.formats.state import ModelReference, RoundState, UpdateEntry
 from fedvault.masking import seeds as seed_lists
-from fedvault.masking.decision import decide_masked_round
+from fedvault.masking.decision import decide_masked_round, derive_baseline
 from fedvault.masking.inspection import inspect_update
 from fedvault.masking.layout import SliceLayout
 from fedvault.masking.projection import project_slices
@@ -65,7 +65,10 @@ class MaskedArithmetic:
         self.parameters = MaskParameters.from_round(genesis, config, masked_round)
 
     def create_next(self, decision, has_model=True):
-        previous = replace(self.parameters.masked_round, decided_norms=decision.norms)
+        previous = replace(
+            self.parameters.masked_round,
+            decided_norms=derive_baseline(decision, self.config.rounds.min_updates),
+        )
         return MaskedArithmetic(
             self.genesis, self.config, self.parent, self.state.number + 1, previous, has_model
         )

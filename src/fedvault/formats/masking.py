@@ -64,7 +64,7 @@ class MaskedRound(RoundScoped, frozen=True):
 
     `parent_norms` are those of the parent's decision, and `later_norms` those of the last later decision with
     `min_updates` norms. `clip_factors` has each trainer whose last listed nonzero norm exceeded its bound,
-    sorted by name. `decided_norms` is set by this round's decision, if that has `min_updates` norms.
+    sorted by name. `decided_norms` is the baseline that this round's decision gives, if any.
     """
 
     context: Digest

@@ -27,7 +27,7 @@ from fedvault.ledger.adapter_uses import find_use
 from fedvault.ledger.masked_rows import find_masked_round, put_masking, read_maskings
 from fedvault.ledger.task_changes import MAX_TASK_COUNT
 from fedvault.ledger.transition import Transition
-from fedvault.masking.decision import MEASURED_REASONS, decide_masked_round
+from fedvault.masking.decision import MEASURED_REASONS, decide_masked_round, derive_baseline
 from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.seeds import verify_released_seeds
 
@@ -110,9 +110,9 @@ def apply_decision(transition: Transition, record: DecisionRecord) -> None:
             raise InvalidInputError(
                 "the decision's exclusions, clip factors or norms do not follow from the round's statements"
             )
-    # Liars can be the majority of fewer norms. A later round may have a lower `min_updates`.
-    if decision.norms and len(decision.norms.norms) >= transition.round_config.rounds.min_updates:
-        transition.put_masked_round(replace(state.masked_round, decided_norms=decision.norms))
+    # A later round may have a lower `min_updates`.
+    baseline = derive_baseline(decision, transition.round_config.rounds.min_updates)
+    transition.put_masked_round(replace(state.masked_round, decided_norms=baseline))
 
 
 def apply_model(transition: Transition, record: ModelRecord) -> None:

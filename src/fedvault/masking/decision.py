@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from fedvault.formats.config import Config
-from fedvault.formats.masking import Masking, RoundNorms
+from fedvault.formats.masking import MIN_NORM, Masking, RoundNorms
 from fedvault.formats.state import RoundState
 from fedvault.formats.statements import Exclusion, ExclusionReason, Manifest, ManifestInput, MaskedMethod
 from fedvault.masking.bounds import compute_growth, compute_median_bounds
@@ -11,8 +11,25 @@ from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.seeds import list_disagreeing_peers
 
 EXCLUSION_RATIO = 2.0
+# In a baseline, an input's norm is at most this many times its clipped norm.
+MAX_BASELINE_RATIO = 32.0
 # Only a reader of the masked payload finds these, in this order of precedence.
 MEASURED_REASONS: tuple[ExclusionReason, ...] = ("corrupt_payload", "spec_mismatch", "projection_mismatch")
+
+
+def derive_baseline(decision: Manifest, min_updates: int) -> RoundNorms | None:
+    """Return what later bounds follow from, or None if liars can be the majority of so few norms.
+
+    Liars can make the norm of any correct trainer the median, also of one that has diverged. Unlimited, that
+    norm would give a step at which the next ordinary updates round to zero.
+    """
+    if decision.norms is None or len(decision.norms.norms) < min_updates:
+        return None
+    factors = {item.member: min(MAX_BASELINE_RATIO * item.clip_factor, 1.0) for item in decision.inputs}
+    norms = (
+        (name, max(norm * factors.get(name, 1.0), min(norm, MIN_NORM))) for name, norm in decision.norms.norms
+    )
+    return RoundNorms(tuple(norms), decision.norms.growth)
 
 
 def decide_masked_round(

@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cached_property
+from statistics import median_low
 
 from fedvault.aggregation.outcome import list_sizes
 from fedvault.aggregation.rules import CLIP_BOUND_RATIO
@@ -104,9 +105,14 @@ class MaskParameters:
 
     @cached_property
     def bounds(self) -> dict[str, float]:
-        baseline = self.masked_round.baseline or RoundNorms((), 1.0)
+        """A large trainer with an ordinary norm gets an ordinary bound, which keeps `step` fine."""
+        baseline = self.masked_round.baseline
+        if baseline is None or math.inf in self._median_bounds.values():
+            return dict.fromkeys(self.sizes, self.initial_bound)
+        norms = dict(baseline.norms)
+        median = median_low(norms.values())
         return {
-            name: baseline.growth * bound if math.isfinite(bound) else self.initial_bound
+            name: baseline.growth * min(bound, CLIP_BOUND_RATIO * max(norms.get(name, math.inf), median))
             for name, bound in self._median_bounds.items()
         }
 

@@ -27,7 +27,9 @@ def decide_norms(round_, norms, liars=()):
         factor = parameters.select_clip_factor(name, norm)
         if name in liars:
             factor = min(parameters.compute_max_clip_factor(name, norm), 2 * bounds[name] / norm)
-        maskings[name] = Masking(parameters.context, norm, factor, b"", (bytes(32 * 40),), 0, b"", b"")
+        maskings[name] = Masking(
+            parameters.context, norm, factor, b"", (bytes(32 * len(round_.names)),), 0, b"", b""
+        )
         parameters.check_masking(name, maskings[name])
     return round_.decide_claims(maskings)
 
@@ -130,6 +132,22 @@ def test_liars_set_no_bound_with_the_fewest_norms(
     parameters = MaskedArithmetic(genesis, config, previous=previous).parameters
     assert set(parameters.bounds.values()) == {2}
     assert parameters.select_clip_factor(round_.names[1], 1.0) == 1
+
+
+def test_diverged_trainer_and_a_liar_coarsen_the_step_by_a_limited_factor():
+    round_ = MaskedArithmetic(*create_config([1] * 4, (16,), initial_bound=2.0))
+    norms = dict(zip(round_.names, [1.0, 2.0**15, 2.0**15], strict=False))
+    assert round_.create_next(decide_norms(round_, norms)).parameters.step == 4 * 2 * 32 * 2 / 2**24
+
+
+@pytest.mark.parametrize(("large_norm", "expected"), [(1.0, 2), (8.0, 16), (64.0, 54), (None, 54)])
+def test_bound_of_a_large_trainer_follows_its_own_norm(large_norm, expected):
+    genesis, config = create_config([81, 1, 1, 1], (16,))
+    round_ = MaskedArithmetic(genesis, replace(config, rule="scaled_clipped_mean"))
+    norms = [(name, 1.0) for name in round_.names[1:]] + [(round_.names[0], large_norm)] * bool(large_norm)
+    previous = replace(round_.parameters.masked_round, decided_norms=RoundNorms(tuple(norms), 1.0))
+    bounds = MaskedArithmetic(genesis, round_.config, previous=previous).parameters.bounds
+    assert list(bounds.values()) == [expected, 2, 2, 2]
 
 
 def test_round_without_a_model_sets_the_baseline(first_round):
