@@ -78,19 +78,24 @@ def test_restarted_validators_count_their_own_logged_nullify_votes():
         run_crash_after_nullify_votes(4, 1)
 
 
-def run_twins(validator_count):
+def iterate_twin_failures(validator_count):
+    """Yield the checker's message for each partition of the correct validators that violates a promise."""
     twins = dict.fromkeys(range((validator_count - 1) // 3), "twins")
     for seed in range(2 ** (validator_count - len(twins))):
         side = tuple(index for index in range(validator_count) if seed << len(twins) >> index & 1)
         faults = (Partition(100, side), Partition(1500, (0, *side)))
-        Simulation(Scenario(validator_count, 2500, faults, twins), seed).run()
+        try:
+            Simulation(Scenario(validator_count, 2500, faults, twins), seed).run()
+        except AssertionError as error:
+            yield str(error)
 
 
 @pytest.mark.parametrize("validator_count", [4, 7])
 def test_twins_fork_the_chain_only_if_the_quorum_is_too_small(validator_count):
-    run_twins(validator_count)
-    with plant_bug("quorum_minus_one"), pytest.raises(AssertionError, match="fork"):
-        run_twins(validator_count)
+    assert list(iterate_twin_failures(validator_count)) == []
+    # In some partitions, the checker finds the bug's stale read before its fork.
+    with plant_bug("quorum_minus_one"):
+        assert any("fork" in message for message in iterate_twin_failures(validator_count))
 
 
 def measure_reachable_bytes(root):

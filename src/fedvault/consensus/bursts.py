@@ -1,13 +1,17 @@
 """When the next block waits for more updates. At 40 validators, it costs as much as a dozen (journal/14)."""
 
+from collections import Counter
 from collections.abc import Sequence, Set
 from dataclasses import dataclass, field
 
 from fedvault.consensus import settings
+from fedvault.consensus.closing import TaskClosers
 from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.pool import PendingRecord, RecordPool
 from fedvault.formats.records import get_record_subject
 from fedvault.formats.round_ids import RoundId, split_round_id
+from fedvault.formats.round_records import UpdateRecord
+from fedvault.ledger.executor import Snapshot
 
 # Validators see reservations at different times. So the view timer starts only when a leader that recognizes
 # a burst at half the uploads, and waits twice as long, would propose.
@@ -28,9 +32,10 @@ class _Uploads:
 class BurstCollector:
     """A validator's expectation of further updates, from the pending ones and from the reservations."""
 
-    def __init__(self, context: ReplicaContext, pool: RecordPool) -> None:
-        self._context, self._pool = context, pool
+    def __init__(self, context: ReplicaContext, pool: RecordPool, closers: TaskClosers) -> None:
+        self._context, self._pool, self._closers = context, pool, closers
         self._uploads: dict[RoundId | None, _Uploads] = {}
+        self._update_commit_ms = context.now_ms - settings.MAX_UPDATE_INTERVAL_MS
 
     def add_reservation(self, round_id: RoundId, member: str) -> None:
         head = self._context.ledger.head.find_task(split_round_id(round_id)[0])
@@ -41,7 +46,9 @@ class BurstCollector:
                 if 2 * margin * len(uploads.members) > len(head.round_config.trainers):
                     uploads.burst_starts_ms.setdefault(margin, self._context.now_ms)
 
-    def apply_commit(self) -> None:
+    def apply_commit(self, snapshots: Sequence[Snapshot]) -> None:
+        if any(isinstance(record, UpdateRecord) for item in snapshots for record in item.block.records):
+            self._update_commit_ms = self._context.now_ms
         previous, self._uploads = self._uploads, {}
         for item in self._context.ledger.head.state.current_rounds.values():
             if uploads := previous.get(item.round_id):
@@ -71,6 +78,30 @@ class BurstCollector:
         is_full = len(updates) >= max(upload_count, settings.FIRST_ROUND_TRIP_UPDATES)
         return not is_full and not context.is_due(first_ms + wait_ms)
 
+    def _is_awaiting_interval(
+        self, updates: Sequence[PendingRecord], pending: Sequence[PendingRecord]
+    ) -> bool:
+        """Return whether the previous block of updates is too recent for `updates`, the unproposed `pending`.
+
+        No update waits longer than the interval, and none near its round's close or at the end of a burst.
+        """
+        context = self._context
+        pair_count = len(context.validators.keys) ** 2
+        interval_ms = min(
+            settings.MAX_UPDATE_INTERVAL_MS, int(settings.UPDATE_INTERVAL_MS_PER_VALIDATOR_PAIR * pair_count)
+        )
+        previous_ms = context.now_ms if len(updates) < len(pending) else self._update_commit_ms
+        if context.is_due(min(previous_ms, updates[0].received_ms) + interval_ms):
+            return False
+        for round_id, count in Counter(get_record_subject(entry.record)[0] for entry in pending).items():
+            uploads = self._uploads.get(round_id, _Uploads())
+            if LEADER_MARGIN in uploads.burst_starts_ms and not uploads.members:
+                return False
+            closer = self._closers.closers.get(split_round_id(round_id or 0)[0])
+            if not (closer and closer.is_close_distant(count, interval_ms)):
+                return False
+        return True
+
     def is_collecting(self, proposed_digests: Set[bytes], margin: int) -> bool:
         """Return whether the next block should wait, because more updates are likely to follow soon."""
         context, pending, round_ids = self._context, self._pool.list_only_updates(), set()
@@ -81,7 +112,10 @@ class BurstCollector:
             if entry.digest not in proposed_digests:
                 round_ids.add(round_id)
         updates = [entry for entry in pending if entry.digest not in proposed_digests]
-        if updates and self._is_awaiting_uploads(updates, round_ids, margin):
+        if updates and (
+            self._is_awaiting_uploads(updates, round_ids, margin)
+            or self._is_awaiting_interval(updates, pending)
+        ):
             return True
         validator_count = len(context.validators.keys)
         idle_ms = min(settings.MAX_BURST_IDLE_MS, settings.BURST_IDLE_MS_PER_VALIDATOR * validator_count)

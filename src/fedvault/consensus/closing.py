@@ -12,6 +12,7 @@ from functools import lru_cache, partial
 from fedvault.consensus.context import ReplicaContext
 from fedvault.consensus.messages import CloseVote
 from fedvault.consensus.pool import PendingRecord, RecordPool
+from fedvault.consensus.settings import DISTANT_CLOSE_FACTOR
 from fedvault.formats.encoding import Tag
 from fedvault.formats.records import get_record_subject
 from fedvault.formats.round_ids import split_round_id
@@ -108,6 +109,17 @@ class RoundCloser:
             return round(1000 * head.round_config.rounds.deadline_seconds) if is_paused else 0
         cutoff_ms = deadline_ms if False in self._cutoffs_ms else self._compute_cutoff_ms(deadline_ms)
         return max(cutoff_ms - now_ms, 0)
+
+    def is_close_distant(self, pending_count: int, duration_ms: int) -> bool:
+        """Return whether the round should stay open well beyond a delay of `pending_count` updates.
+
+        The aggregators then read those updates before the close, also if they commit `duration_ms` later.
+        """
+        deadline_ms = self.deadline_ms
+        if deadline_ms is None or self._context.is_due(deadline_ms - 2 * duration_ms):
+            return False
+        missing_count = len(self._find_missing_members(self._context.ledger.head))
+        return missing_count - pending_count > DISTANT_CLOSE_FACTOR * pending_count
 
     def apply_commit(self) -> None:
         context = self._context

@@ -1,6 +1,6 @@
 """Which validators are considered down, and how long a view may take."""
 
-from fedvault.consensus.settings import ReplicaSettings
+from fedvault.consensus.settings import MIN_SILENCE_MARGIN_MS, ReplicaSettings
 
 
 class Slowdown:
@@ -46,6 +46,12 @@ class FailureDetector:
     @property
     def heartbeat_interval_ms(self) -> int:
         return self._slowdown.factor * self._interval_ms
+
+    @property
+    def tolerates_omitted_heartbeat(self) -> bool:
+        """Whether the peers' silence limit leaves MIN_SILENCE_MARGIN_MS after two of this one's intervals."""
+        silence_ms = self._settings.silent_heartbeat_count * self._interval_ms
+        return silence_ms - 2 * self.heartbeat_interval_ms >= MIN_SILENCE_MARGIN_MS
 
     def set_peers(self, keys: tuple[bytes, ...], now_ms: int) -> None:
         settings = self._settings

@@ -39,7 +39,7 @@ from fedvault.consensus.messages import (
 )
 from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.restart import RestartProtocol
-from fedvault.consensus.settings import MAX_NEXT_EPOCH_MESSAGES_PER_SENDER, ReplicaSettings
+from fedvault.consensus.settings import CLOCK_JITTER_MS, MAX_NEXT_EPOCH_MESSAGES_PER_SENDER, ReplicaSettings
 from fedvault.consensus.simplex import Simplex
 from fedvault.consensus.sync import Synchronizer, create_sync_response, is_ahead
 from fedvault.consensus.ticks import TickVoter
@@ -82,9 +82,9 @@ class Replica:
         self._voter = Voter(context, log_entries)
         self._simplex = Simplex(context, self._voter)
         self._pool = RecordPool(context)
-        self._bursts = BurstCollector(context, self._pool)
         self._forwarder = RecordForwarder(context, self._pool)
         self._closer, self._ticks = TaskClosers(context, self._pool), TickVoter(context, self._pool)
+        self._bursts = BurstCollector(context, self._pool, self._closer)
         self._synchronizer, self._conflicts = Synchronizer(context, is_receiving), ConflictDetector(context)
         self._restart = RestartProtocol(context, self._voter, self._pool, nonce, offline_members)
         self._last_votes: dict[bytes, Vote] = {}
@@ -94,6 +94,9 @@ class Replica:
         # A response is expensive, so a call creates only one, for the sender that has waited longest.
         self._sync_requests: dict[bytes, SyncRequest] = {}
         self._next_heartbeat_ms = now_ms
+        # The latest heartbeat that went to all, and its Unix time in heartbeat intervals.
+        self._last_heartbeat: Heartbeat | None = None
+        self._last_heartbeat_index = 0
         self._request_upgrade()
 
     def _request_upgrade(self) -> None:
@@ -297,7 +300,7 @@ class Replica:
             buffered_messages, self._next_epoch_messages = self._next_epoch_messages, {}
             self._next_heartbeat_ms = context.now_ms
         self._pool.apply_commit(snapshots)
-        self._bursts.apply_commit()
+        self._bursts.apply_commit(snapshots)
         self._closer.apply_commit()
         self._ticks.apply_commit()
         self._request_upgrade()
@@ -310,13 +313,30 @@ class Replica:
         views = tree.view, tree.notarized_view, tree.finalized_view
         return Heartbeat(tree.epoch, *views, head.header.height, self.is_voting, head.digest)
 
+    def _is_idle(self, heartbeat: Heartbeat) -> bool:
+        """Return whether no peer should need `heartbeat`. One that is down may return, and lack blocks."""
+        return (
+            heartbeat == self._last_heartbeat
+            and heartbeat.notarized_view == heartbeat.finalized_view
+            and self.is_ready
+            and not self._pool.record_count
+            and not any(map(self._context.is_down, self.validators.peers))
+        )
+
     def _send_heartbeat(self, heartbeat: Heartbeat) -> None:
         context = self._context
         context.slowdown.update_factor()
-        self._next_heartbeat_ms = context.now_ms + context.detector.heartbeat_interval_ms
+        # All validators send at the same Unix times, so a few wakeups receive every heartbeat (journal/2171).
+        interval_ms = context.detector.heartbeat_interval_ms
+        index, phase_ms = divmod(context.now_ms + context.unix_offset_ms + CLOCK_JITTER_MS, interval_ms)
+        self._next_heartbeat_ms = context.now_ms + CLOCK_JITTER_MS + interval_ms - phase_ms
         context.set_timer(self._next_heartbeat_ms)
         self._forwarder.resend_waiting_records(self._simplex)
-        context.send_after_log(context.validators.peers, heartbeat)
+        # The index also changes with the clock and the interval, so the previous heartbeat's is compared.
+        is_optional = index % 2 == 1 and index == self._last_heartbeat_index + 1
+        if not (is_optional and context.detector.tolerates_omitted_heartbeat and self._is_idle(heartbeat)):
+            context.send_after_log(context.validators.peers, heartbeat)
+            self._last_heartbeat, self._last_heartbeat_index = heartbeat, index
         if self.is_voting:
             self._simplex.resend_votes()
             self._closer.resend_votes()

@@ -24,6 +24,12 @@ MAX_BURST_MS = 250
 # In a burst of uploads, an update waits for the others for this fraction of its own upload's duration.
 UPLOAD_WAIT_DIVISOR = 4
 MAX_UPLOAD_WAIT_MS_PER_VALIDATOR = 25
+# The interval between two blocks of updates, while their round's close is distant. A block's CPU time grows
+# with the square of the validator count, so such blocks take about one core of all validators (journal/2170).
+UPDATE_INTERVAL_MS_PER_VALIDATOR_PAIR = 0.625
+MAX_UPDATE_INTERVAL_MS = 1000
+# The close is distant while more members than this factor times the pending updates have yet to submit.
+DISTANT_CLOSE_FACTOR = 3
 # A proposal with this many updates fits the 14 kB that a paused TCP connection sends in one round trip.
 FIRST_ROUND_TRIP_UPDATES = 8
 # A `finalize` vote goes to all unless the leader and the submitters are less than this share of them.
@@ -32,6 +38,11 @@ MAX_RELAYED_SHARE = 1 / 4
 ROUND_IDLE_MS = 250
 MAX_POSTPONEMENT_MS = 3000
 POSTPONEMENT_CYCLE_MS = 5000
+# The Unix time's offset varies by rounding. A heartbeat that is this early still counts for its interval.
+CLOCK_JITTER_MS = 5
+# An idle validator omits every second heartbeat if the next one may still be this late. The peers' silence
+# limit stays, so they find a failure no later (journal/2171).
+MIN_SILENCE_MARGIN_MS = 1000
 # The limits of a `quotas.Sender`.
 MAX_PENDING_RECORDS_PER_SENDER = 256
 MAX_PENDING_BYTES_PER_SENDER = 4 * 2**20

@@ -1,12 +1,15 @@
 """When a leader proposes: bursts of updates share a block, and relocations wait for an active round."""
 
+from itertools import pairwise
+
 import pytest
 
 from fedvault.consensus.effects import RecordCommitted, RecordRefused
-from fedvault.consensus.events import RecordSubmitted, RoundReserved
+from fedvault.consensus.events import MessageReceived, PeerDisconnected, RecordSubmitted, RoundReserved
 from fedvault.consensus.messages import (
     BlockProposal,
     CloseVote,
+    Heartbeat,
     PendingRecords,
     Vote,
     VoteCertificate,
@@ -17,6 +20,7 @@ from fedvault.consensus.settings import (
     BURST_IDLE_MS_PER_VALIDATOR,
     MAX_BURST_MS,
     MAX_POSTPONEMENT_MS,
+    MAX_UPDATE_INTERVAL_MS,
     MIN_BURST_UPDATES,
     POSTPONEMENT_CYCLE_MS,
     ROUND_IDLE_MS,
@@ -60,6 +64,7 @@ def create_relocation(harness):
 def test_few_later_updates_are_proposed_at_once(update_count):
     harness = create_harness()
     harness.commit(harness.create_update(9))
+    harness.advance_time(MAX_UPDATE_INTERVAL_MS)
     harness.become_leader()
     updates = [harness.create_update(index) for index in range(update_count)]
     forward_records(harness, *updates)
@@ -99,6 +104,141 @@ def test_continuing_burst_is_proposed_at_the_limit():
         forward_records(harness, harness.create_update(MIN_BURST_UPDATES + step))
         harness.advance_time(MAX_BURST_MS // 10)
     assert len(harness.get_proposed_records()) == MIN_BURST_UPDATES + 10
+
+
+def create_leader_after_updates(update_count, member_count=40):
+    """Return a leader that has just committed the updates of the first `update_count` members."""
+    harness = create_harness(member_count)
+    harness.commit(*map(harness.create_update, range(update_count)))
+    harness.become_leader()
+    return harness
+
+
+@pytest.mark.parametrize(("member_count", "interval_ms"), [(10, 62), (40, 1000), (46, 1000)])
+def test_updates_share_a_block_one_interval_after_the_previous_one(member_count, interval_ms):
+    harness = create_leader_after_updates(1, member_count)
+    updates = [harness.create_update(index) for index in (1, 2)]
+    harness.advance_time(interval_ms // 2)
+    forward_records(harness, updates[0])
+    harness.advance_time(interval_ms // 2 - 1)
+    forward_records(harness, updates[1])
+    assert not harness.get_proposed_records()
+    harness.advance_time(1)
+    assert harness.get_proposed_records() == updates
+
+
+def test_update_awaits_the_interval_while_the_previous_block_is_not_finalized():
+    harness = create_leader_after_updates(1)
+    harness.receive(1, harness.create_certificate(VoteKind.NULLIFY, harness.replica.view))
+    harness.advance_time(MAX_UPDATE_INTERVAL_MS)
+    while harness.get_leader(harness.replica.view + 1) != 0:
+        harness.receive(1, harness.create_certificate(VoteKind.NULLIFY, harness.replica.view))
+    forward_records(harness, first := harness.create_update(1))
+    harness.certify(VoteKind.NOTARIZE, harness.propose(first))
+    forward_records(harness, harness.create_update(2))
+    assert harness.get_leader(harness.replica.view) == 0
+    assert not harness.get_proposed_records()
+
+
+@pytest.mark.parametrize("committed_count", [36, 37, 38, 39])
+def test_last_updates_of_a_round_do_not_await_the_interval(committed_count):
+    harness = create_leader_after_updates(committed_count)
+    forward_records(harness, update := harness.create_update(committed_count))
+    assert harness.get_proposed_records() == [update]
+
+
+def test_interval_ends_when_few_members_are_missing_for_each_pending_update():
+    harness = create_leader_after_updates(32)
+    updates = [harness.create_update(index) for index in (32, 33)]
+    forward_records(harness, updates[0])
+    assert not harness.get_proposed_records()
+    forward_records(harness, updates[1])
+    assert harness.get_proposed_records() == updates
+
+
+def test_update_does_not_await_the_interval_near_the_deadline():
+    harness = create_harness(40)
+    harness.commit(*map(harness.create_update, range(30)))
+    harness.advance_time(harness.replica.get_time_left_ms("default") - 2 * MAX_UPDATE_INTERVAL_MS)
+    harness.commit(harness.create_update(30))
+    harness.become_leader()
+    forward_records(harness, update := harness.create_update(31))
+    assert harness.get_proposed_records() == [update]
+
+
+def test_revocation_ends_the_interval():
+    harness = create_harness(40)
+    harness.commit(revoked := harness.create_update(0))
+    harness.become_leader()
+    records = [harness.create_update(1), harness.consortium.create_revocation(harness.ledger.head, revoked)]
+    for record in records:
+        forward_records(harness, record)
+    assert harness.get_proposed_records() == records
+
+
+def test_view_timer_starts_when_the_interval_ends():
+    harness = create_harness(40)
+    harness.commit(harness.create_update(0))
+    forward_records(harness, harness.create_update(1))
+    view = harness.replica.view
+    harness.advance_time(MAX_UPDATE_INTERVAL_MS + VIEW_TIMEOUT_MS - 1)
+    assert not harness.get_vote_kinds(view)
+    harness.advance_time(1)
+    assert harness.get_vote_kinds(view) == {VoteKind.NULLIFY}
+
+
+def record_heartbeat_times(harness, duration_ms):
+    """Return the values of `now_ms` at which the replica sends a heartbeat."""
+    end_ms, times_ms = harness.now_ms + duration_ms, []
+    while harness.now_ms < end_ms:
+        harness.effects.clear()
+        harness.advance_time(harness.timer_ms - harness.now_ms)
+        times_ms += [harness.now_ms] * len(harness.get_sent(Heartbeat))
+    return times_ms
+
+
+@pytest.mark.parametrize("offset_ms", [10**12, 10**12 + 123, 10**12 + 1949, 10**12 + 1950])
+@pytest.mark.parametrize(("member_count", "period_ms"), [(10, 500), (40, 2 * 1950)])
+def test_idle_heartbeats_are_sent_at_multiples_of_their_period_in_unix_time(
+    member_count, period_ms, offset_ms
+):
+    harness = create_harness(member_count)
+    harness.replica.set_unix_offset(offset_ms)
+    times_ms = record_heartbeat_times(harness, 8 * period_ms)
+    assert max(later - earlier for earlier, later in pairwise(times_ms)) == period_ms
+    assert {(time_ms + offset_ms) % period_ms for time_ms in times_ms[2:]} == {0}
+
+
+def test_heartbeat_with_news_is_not_omitted():
+    harness = create_harness(40)
+    for index in range(4):
+        harness.commit(harness.create_update(index))
+        harness.effects.clear()
+        harness.advance_time(1950)
+        assert [item.height for item in harness.get_sent(Heartbeat)] == [harness.ledger.head.header.height]
+
+
+def test_no_heartbeat_is_omitted_while_a_peer_is_down():
+    harness = create_harness(40)
+    heartbeats = [MessageReceived(key, Heartbeat(0, 0, 0, 0, 0, True)) for key in harness.keys[2:]]
+    for _ in range(4):
+        harness.effects.clear()
+        harness.now_ms = harness.timer_ms
+        harness.handle_events(PeerDisconnected(harness.keys[1]), *heartbeats)
+        assert len(harness.get_sent(Heartbeat)) == 1
+
+
+def test_overloaded_validator_omits_no_heartbeat():
+    """Its timers are 600 ms late, which doubles its interval. The peers' silence limit stays."""
+    harness, times_ms = create_harness(40), []
+    heartbeats = [MessageReceived(key, Heartbeat(0, 0, 0, 0, 0, True)) for key in harness.keys[1:]]
+    for _ in range(10):
+        harness.effects.clear()
+        harness.now_ms = harness.timer_ms + 600
+        harness.handle_events(*heartbeats)
+        times_ms += [harness.now_ms] * len(harness.get_sent(Heartbeat))
+    assert harness.replica.get_gauges()["slowdown"] == 2
+    assert max(later - earlier for earlier, later in pairwise(times_ms)) == 2 * 1950
 
 
 def start_uploads(upload_count):
@@ -302,6 +442,7 @@ def test_other_finalize_votes_go_to_all_at_once(committed_count, update_count, i
 def test_leader_sends_the_finalization_of_an_update_to_all():
     harness = create_harness(40)
     harness.commit(harness.create_update(0))
+    harness.advance_time(MAX_UPDATE_INTERVAL_MS)
     harness.become_leader()
     forward_records(harness, harness.create_update(1))
     header = harness.get_sent(BlockProposal)[-1].block.header
