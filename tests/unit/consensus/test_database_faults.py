@@ -3,7 +3,7 @@
 import asyncio
 import random
 import sqlite3
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 import pytest
 
@@ -98,6 +98,41 @@ def test_running_validator_detects_a_lost_write(tmp_path):
         execute_sql(database.path, "DELETE FROM history")
         with pytest.raises(CorruptDatabaseError, match="missing or outdated"):
             database.read_value(b"key")
+
+
+@contextmanager
+def hide_history(path):
+    """Make every query of the table `history` fail."""
+    execute_sql(path, "ALTER TABLE history RENAME TO hidden")
+    yield
+    execute_sql(path, "ALTER TABLE hidden RENAME TO history")
+
+
+def test_absent_key_is_searched_once_until_it_is_written(tmp_path):
+    with closing(LedgerDatabase(tmp_path / DATABASE_NAME)) as database:
+        database.verify_history()
+        assert database.read_value(b"key") is None
+        with hide_history(database.path):
+            assert database.read_value(b"key") is None
+        database.append([], {b"key": b"value"}, [], b"1")
+        assert database.read_value(b"key") == b"value"
+        execute_sql(database.path, "DELETE FROM history")
+        for _ in range(2):
+            with pytest.raises(CorruptDatabaseError, match="missing or outdated"):
+                database.read_value(b"key")
+
+
+@pytest.mark.parametrize("key", [b"b", b"bb", b"c\xff"])
+def test_empty_range_is_scanned_once_until_a_key_in_it_is_written(tmp_path, key):
+    with closing(LedgerDatabase(tmp_path / DATABASE_NAME)) as database:
+        database.verify_history()
+        assert database.scan_values(b"b", b"d", 9) == []
+        database.append([], {b"a": b"before", b"d": b"after"}, [], b"1")
+        with hide_history(database.path):
+            assert database.scan_values(b"b", b"d", 9) == []
+        database.append([], {key: b"value"}, [], b"2")
+        assert database.scan_values(b"b", b"d", 0) == []
+        assert database.scan_values(b"b", b"d", 9) == [(key, b"value")]
 
 
 @pytest.mark.parametrize("seed", range(8))

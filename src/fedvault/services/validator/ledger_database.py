@@ -3,6 +3,7 @@
 import sqlite3
 import struct
 import zlib
+from bisect import bisect_left
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
@@ -20,6 +21,9 @@ FORMAT_VERSION = 1
 BLOCK_PAGE_SIZE = 64
 CHECKSUM_SIZE = 4
 READ_SIZE = 2**20
+# The checks of one update read about ten absent keys, each several times within seconds.
+MAX_ABSENT_KEYS = 4096
+MAX_EMPTY_RANGES = 256
 
 _ACCESS_ERROR_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY)
 _MALFORMED_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
@@ -109,6 +113,11 @@ class LedgerDatabase:
         self.path = path
         self._range_sums: RangeSums | None = None
         self._block_count = 0
+        # The keys that a verified read has not found, and `append` has not written since. They are the most
+        # expensive to read. Rows are not cached, so every returned row is verified on disk (journal/2170).
+        self._absent_keys: set[bytes] = set()
+        # The same for the (start, end) of scans.
+        self._empty_ranges: set[tuple[bytes, bytes]] = set()
         create_empty_file(path)
         try:
             self._connection = sqlite3.connect(path, isolation_level=None)
@@ -216,6 +225,15 @@ class LedgerDatabase:
         ((self._block_count,),) = self._run_query("SELECT coalesce(max(height) + 1, 0) FROM blocks")
 
     def read_value(self, key: bytes) -> bytes | None:
+        if key in self._absent_keys:
+            return None
+        if (value := self._read_stored_value(key)) is None:
+            if len(self._absent_keys) >= MAX_ABSENT_KEYS:
+                self._absent_keys.clear()
+            self._absent_keys.add(key)
+        return value
+
+    def _read_stored_value(self, key: bytes) -> bytes | None:
         rows = self._read_rows(f"{_ROW_QUERY} WHERE key = ?", key)
         self._verify_range(key)
         if rows:
@@ -224,6 +242,8 @@ class LedgerDatabase:
         return None
 
     def scan_values(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        if (start, end) in self._empty_ranges:
+            return []
         query = f"{_ROW_QUERY} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
         rows: list[tuple[bytes, bytes]] = []
         next_key = start
@@ -236,6 +256,10 @@ class LedgerDatabase:
         self._check_neighbors(start)
         if rows:
             self._check_neighbors(rows[-1][0])
+        elif limit > 0:
+            if len(self._empty_ranges) >= MAX_EMPTY_RANGES:
+                self._empty_ranges.clear()
+            self._empty_ranges.add((start, end))
         return rows
 
     def read_blocks(self, first_height: int) -> Iterator[bytes]:
@@ -280,9 +304,15 @@ class LedgerDatabase:
         connection = self._connection
         history_rows = [(key, _add_checksum(key, value)) for key, value in writes.items()]
         sum_changes = {key: _get_checksum(data) for key, data in history_rows}
+        self._absent_keys.difference_update(keys := sorted(writes))
+        self._empty_ranges = {
+            (start, end)
+            for start, end in self._empty_ranges
+            if bisect_left(keys, start) == bisect_left(keys, end)
+        }
         for key in writes:
             # A row that a damaged key misplaces would hide that key from `_check_neighbors`.
-            if (old_value := self.read_value(key)) is not None:
+            if (old_value := self._read_stored_value(key)) is not None:
                 sum_changes[key] -= _get_checksum(_add_checksum(key, old_value))
         block_rows = [
             (block.header.height, block.header.first_index, _add_checksum(block.header.height, encode(block)))
