@@ -280,10 +280,11 @@ class ConnectionPool:
         If so, and the backoff has passed, reconnect in the background: a caller that avoids the peer
         still learns when it is back.
         """
-        peer = self.get_peer(endpoint)
-        if peer.is_down:
-            self._reconnect_after_backoff(peer)
-        return peer.is_down
+        peer = self._peers.get((endpoint.address, endpoint.public_key))
+        if peer is None or not peer.is_down:
+            return False
+        self._reconnect_after_backoff(self.get_peer(endpoint))
+        return True
 
     def is_receiving_message(self, endpoint: EndpointLike) -> bool:
         """Return whether a part of a message has arrived from `endpoint`, which is not down."""

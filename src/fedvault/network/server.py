@@ -1,6 +1,7 @@
 """The server side: accepts connections within the limits and passes their requests to one handler."""
 
 import asyncio
+import inspect
 import logging
 import socket
 from collections.abc import Awaitable, Callable
@@ -107,7 +108,7 @@ class Server:
         self.sessions: dict[bytes, ServerConnection] = {}
 
     def _run_in_turns(self, peer_key: bytes, result: Any, *, starts_at_once: bool = False) -> Any:
-        if asyncio.iscoroutine(result) and (identity := self.find_identity(peer_key)):
+        if inspect.iscoroutine(result) and (identity := self.find_identity(peer_key)):
             return self.turns.run_in_turns(identity.organization, result, starts_at_once=starts_at_once)
         return result
 

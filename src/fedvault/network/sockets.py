@@ -24,6 +24,9 @@ MAX_RECEIVE_WINDOW_BYTES = 1 << 30
 # The kernel finds the vanished host of an idle connection sooner than a ping does, and wakes no process.
 KEEPALIVE_IDLE_SECONDS = 5
 KEEPALIVE_PROBE_COUNT = 5
+# A server never selects a peer by its connections. Its probes only free those of a vanished client, after
+# `Limits.dead_peer_timeout` in all (journal/2171).
+SERVER_KEEPALIVE_IDLE_SECONDS = 25
 # The value is from linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks the
 # name.
 _TCP_NOTSENT_LOWAT = 25
@@ -144,6 +147,7 @@ def create_listener(ip_address: str, port: int, limits: Limits) -> socket.socket
     with ExitStack() as stack:
         listener = stack.enter_context(socket.socket(_get_family(ip_address)))
         configure_socket(listener, limits)
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, SERVER_KEEPALIVE_IDLE_SECONDS)
         if listener.family == socket.AF_INET6:
             listener.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
         listener.bind((ip_address, port))

@@ -49,14 +49,14 @@ async def test_both_ends_have_the_same_options_on_loopback_as_on_any_link():
             default.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
         expected_congestion = default.getsockopt(*congestion)
         default_bytes = default.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
-        for stream in (client, server):
+        for stream, idle_seconds in ((client, 5), (server, 25)):
             assert stream.getsockopt(*congestion) == expected_congestion
             assert stream.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) > default_bytes
             assert stream.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT) == 1
             assert stream.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE) == 1
             for option, expected in (
                 (socket.TCP_NODELAY, 1),
-                (socket.TCP_KEEPIDLE, 5),
+                (socket.TCP_KEEPIDLE, idle_seconds),
                 (socket.TCP_KEEPINTVL, 1),
                 (socket.TCP_KEEPCNT, 5),
                 (socket.TCP_USER_TIMEOUT, 0),

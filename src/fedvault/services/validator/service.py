@@ -258,7 +258,8 @@ class Validator:
         if isinstance(request, Envelope):
             if sender not in self._replica.validators.indexes:
                 raise RefusedError("only a validator may send consensus messages", "unauthorized")
-            if (count := len(request.messages)) > (capacity := compute_envelope_capacity(request.messages)):
+            count = len(request.messages)
+            if count > 1 and count > (capacity := compute_envelope_capacity(request.messages)):
                 raise InvalidInputError(f"the envelope has {count} messages, expected {capacity}")
             self._peers.reconnect_peer(sender)
             for message in request.messages:
