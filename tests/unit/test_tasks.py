@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+from unittest import mock
 
 import pytest
 
@@ -10,6 +11,7 @@ from fedvault.runtime.loop import run_event_loop
 from fedvault.runtime.tasks import (
     gather_all,
     run_with_timeout,
+    sleep_until_tick,
     start_background_task,
     start_tasks,
     wait_at_most,
@@ -54,3 +56,27 @@ def test_etimedout_of_a_system_call_is_not_the_callers_timeout(run_operation, ti
     operation = raise_error(OSError(errno.ETIMEDOUT, "Connection timed out", "/mnt/home"))
     with pytest.raises(UnavailableError, match="Connection timed out: '/mnt/home'"):
         run_event_loop(run_operation(operation, timeout))
+
+
+@pytest.mark.parametrize(
+    ("start_time", "max_seconds", "expected_end_time"),
+    [
+        (100.3, 2.0, 102.0),
+        (101.9, 2.0, 102.0),
+        (101.999, 2.0, 104.0),
+        (100.3, 5.0, 104.0),
+        (100.3, 1.0, 101.0),
+        (100.3, 0.5, 100.8),
+    ],
+)
+def test_periodic_step_resumes_at_the_last_tick_within_its_interval(
+    monkeypatch, start_time, max_seconds, expected_end_time
+):
+    monkeypatch.setattr(asyncio, "sleep", sleep := mock.AsyncMock())
+
+    async def run_step():
+        with mock.patch.object(asyncio.get_running_loop(), "time", return_value=start_time):
+            await sleep_until_tick(max_seconds)
+
+    asyncio.run(run_step())
+    assert start_time + sleep.await_args.args[0] == pytest.approx(expected_end_time)

@@ -12,6 +12,10 @@ from fedvault.errors import FedvaultError, UnavailableError
 
 T = TypeVar("T")
 
+TICK_SECONDS = (1.0, 2.0)
+# The event loop rounds its timers, so a step can resume just before its tick.
+TIMER_JITTER_SECONDS = 0.005
+
 
 @dataclass(slots=True)
 class _Stage:
@@ -88,6 +92,18 @@ async def wait_at_most(operation: Awaitable[object], timeout: float | None) -> N
             await operation
     except TimeoutError as error:
         _check_not_system_timeout(error)
+
+
+async def sleep_until_tick(max_seconds: float) -> None:
+    """Pause a periodic step until the last tick within `max_seconds`.
+
+    A wakeup costs more than an idle step, so all steps of a process share one (journal/2171). A tick is a
+    loop time that is a multiple of the longest of TICK_SECONDS that fits. A shorter `max_seconds` is exact.
+    """
+    if tick_seconds := max((seconds for seconds in TICK_SECONDS if seconds <= max_seconds), default=0):
+        end_time = asyncio.get_running_loop().time() + max_seconds
+        max_seconds -= (end_time + TIMER_JITTER_SECONDS) % tick_seconds - TIMER_JITTER_SECONDS
+    await asyncio.sleep(max_seconds)
 
 
 class ConditionWaiters:

@@ -23,7 +23,7 @@ from fedvault.ledger.repair import compute_next_generation
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.node_probes import find_confirming_holders
 from fedvault.remote.parity_checks import run_parity_check
-from fedvault.runtime.tasks import wait_uninterrupted
+from fedvault.runtime.tasks import sleep_until_tick, wait_uninterrupted
 from fedvault.services.storage.challenges import verify_copy
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import (
@@ -258,7 +258,7 @@ class Collector:
             with self._postpone_on_failure(key):
                 await self._check_with_ledger(node.ledger, key)
         if not shards:
-            await asyncio.sleep(COLLECTION_INTERVAL_SECONDS)
+            await sleep_until_tick(COLLECTION_INTERVAL_SECONDS)
 
     async def purge_trash(self) -> None:
         await self._node.quota.purge_trash(TRASH_SECONDS)

@@ -15,7 +15,7 @@ from fedvault.formats.blobs import Blob
 from fedvault.formats.requests import BlobQuery
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.state import BlobEntry
-from fedvault.runtime.tasks import run_with_timeout
+from fedvault.runtime.tasks import run_with_timeout, sleep_until_tick
 from fedvault.services.storage.collector import COLLECTION_INTERVAL_SECONDS, RETRY_SECONDS, TRASH_SECONDS
 from fedvault.services.storage.node import QUERY_TIMEOUT_SECONDS, NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey
@@ -141,4 +141,4 @@ class UploadEraser:
         failures = [await self._erase_unassigned_files(), await self._erase_trash_files()]
         for failure in filter(None, failures):
             logger.warning("cannot erase every uncertified upload yet: %s", failure)
-        await asyncio.sleep(RETRY_SECONDS if any(failures) else COLLECTION_INTERVAL_SECONDS)
+        await sleep_until_tick(RETRY_SECONDS if any(failures) else COLLECTION_INTERVAL_SECONDS)

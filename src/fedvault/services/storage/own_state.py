@@ -25,7 +25,7 @@ from fedvault.ledger.repair import is_shard_movable
 from fedvault.remote.missing_shards import MissingShards
 from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval, find_unready_nodes
 from fedvault.remote.timed_votes import collect_timed_votes
-from fedvault.runtime.tasks import run_with_timeout
+from fedvault.runtime.tasks import run_with_timeout, sleep_until_tick
 from fedvault.services.access_log import check_log
 from fedvault.services.storage.assignments import FIRST_POSITION, NEVER, Assignment
 from fedvault.services.storage.node import NodeContext
@@ -189,4 +189,4 @@ class OwnStateController:
         except FedvaultError as error:
             logger.warning("this node stays %s for now: %s", own.state, error)
         interval_count = max(1, self._challenged_blob_count / MAX_BLOBS_PER_INTERVAL)
-        await asyncio.sleep(interval * min(interval_count, MAX_PAUSE_INTERVALS))
+        await sleep_until_tick(interval * min(interval_count, MAX_PAUSE_INTERVALS))

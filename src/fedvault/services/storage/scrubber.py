@@ -12,7 +12,7 @@ from fedvault.formats.config import Identity
 from fedvault.formats.encoding import decode_typed
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.storage_requests import RunScrub, ScrubReport
-from fedvault.runtime.tasks import wait_at_most
+from fedvault.runtime.tasks import sleep_until_tick, wait_at_most
 from fedvault.services.storage.assignments import FIRST_POSITION, Assignment, Position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.own_state import OwnStateController
@@ -117,7 +117,7 @@ class Scrubber:
         if not page or not start_index:
             database.put_property("scrub_start_index", self._node.replica.state.record_count)
         if not (page and start_index and page[0].entry.ledger_index >= decode_typed(start_index, int)):
-            await asyncio.sleep(self._compute_pause_seconds())
+            await sleep_until_tick(self._compute_pause_seconds())
         for assignment in page or database.list_assignments(FIRST_POSITION, 1):
             database.put_property("scrub_position", assignment.position)
             if self._node.replica.is_assigned(assignment.position, assignment.key):

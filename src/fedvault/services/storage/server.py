@@ -15,7 +15,7 @@ from fedvault.formats.model_requests import ExpectModel, PullModelShard, ReadMod
 from fedvault.formats.requests import GetEpochProof, GetStatus, ListShards, ReadShard, Status, StoreShard
 from fedvault.network.server import Call, Server
 from fedvault.runtime.log_writer import is_log_failing
-from fedvault.runtime.tasks import wait_at_most
+from fedvault.runtime.tasks import sleep_until_tick, wait_at_most
 from fedvault.services.access_log import check_log
 from fedvault.services.storage.adoption import DATA_LOSS_PROPERTY
 from fedvault.services.storage.challenges import Challenger
@@ -101,7 +101,7 @@ class StorageServer:
     async def _trim_buffers(self) -> None:
         counters = self._node.counters
         previous = counters["read_bytes"], counters["repaired_shards"]
-        await asyncio.sleep(TRIM_INTERVAL_SECONDS)
+        await sleep_until_tick(TRIM_INTERVAL_SECONDS)
         if (counters["read_bytes"], counters["repaired_shards"]) == previous:
             self._node.window_buffers.trim_idle_buffers(0)
 
@@ -140,16 +140,21 @@ class StorageServer:
         with self._forward_corruption():
             return await self._uploads.admit(peer, request, length)
 
-    async def _handle_call(self, call: Call) -> object:
+    def _handle_call(self, call: Call) -> object:
+        # Every submission sends this request to every node, so it is answered without a task.
+        if isinstance(call.request, GetEpochProof):
+            return self._node.ledger.verifier.find_epoch_proof(call.request.epoch)
+        return self._run_call(call)
+
+    async def _run_call(self, call: Call) -> object:
         with self._forward_corruption():
             return await self._answer_call(call)
 
     async def _answer_call(self, call: Call) -> object:
         request: storage.StorageRequest = call.request
+        assert not isinstance(request, GetEpochProof)
         if isinstance(request, GetStatus):
             return self._get_status(request.checks_disk)
-        if isinstance(request, GetEpochProof):
-            return self._node.ledger.verifier.find_epoch_proof(request.epoch)
         if isinstance(request, storage.StoreRepairedShard) or (isinstance(request, StoreShard) and call.body):
             return await self._uploads.store(call.body)
         peer = await self._identify_peer(call.peer_key, request)

@@ -10,7 +10,7 @@ from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.config import Endpoint
 from fedvault.home.trusted_epochs import apply_trusted_epoch
 from fedvault.runtime.buffers import BufferPool
-from fedvault.runtime.tasks import open_task_group
+from fedvault.runtime.tasks import open_task_group, sleep_until_tick
 from fedvault.services.access_log import AccessLog
 from fedvault.services.lifecycle import (
     ServerIdentity,
@@ -122,7 +122,7 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
     storage_server = StorageServer(node)
 
     async def recover_from_full_disk() -> None:
-        await asyncio.sleep(DATABASE_RETRY_SECONDS)
+        await sleep_until_tick(DATABASE_RETRY_SECONDS)
         if node.database.is_in_memory or node.files.has_write_failure:
             # Another server's disk may have been mounted since the start.
             options.check_marker()

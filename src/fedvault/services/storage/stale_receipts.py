@@ -13,6 +13,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import EmptyStartRecord
 from fedvault.runtime.files import sync_directory
+from fedvault.runtime.tasks import sleep_until_tick
 from fedvault.services.owner_marker import (
     MARKER_NAME,
     UNUSED_KEY_FILE_NAME,
@@ -69,7 +70,7 @@ class MarkerWatcher:
         return os.path.exists(self._directory / MARKER_NAME)
 
     async def watch_marker(self) -> None:
-        await asyncio.sleep(MARKER_CHECK_SECONDS)
+        await sleep_until_tick(MARKER_CHECK_SECONDS)
         node, has_marker = self._node, await asyncio.to_thread(self._has_marker)
         if node.has_stale_receipts or (self._had_marker and not has_marker):
             await void_receipts(node)

@@ -5,7 +5,6 @@ epoch with other such validators. So offers use a key that anyone can derive fro
 may send nothing else, learns only the recipient's epoch, and has the limits of one organization.
 """
 
-import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
@@ -19,7 +18,7 @@ from fedvault.formats.signatures import SigningKey, is_signature_valid
 from fedvault.ledger.config_rules import check_address
 from fedvault.ledger.prover import select_epoch_page
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
-from fedvault.runtime.tasks import gather_all
+from fedvault.runtime.tasks import gather_all, sleep_until_tick
 
 OFFER_INTERVAL_SECONDS = 1.0
 OFFER_TIMEOUT_SECONDS = 5.0
@@ -91,7 +90,7 @@ class EpochExchange:
         ledger, pool = self._ledger, ConnectionPool(self.offer_key)
         try:
             while True:
-                await asyncio.sleep(OFFER_INTERVAL_SECONDS)
+                await sleep_until_tick(OFFER_INTERVAL_SECONDS)
                 endpoints, own_key = ledger.head.config.validator_endpoints, self._key.public_key
                 source = next((item for item in endpoints.values() if item.public_key == own_key), None)
                 if source is None or ledger.verifier.epoch == 0:

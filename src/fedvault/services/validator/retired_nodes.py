@@ -1,13 +1,12 @@
 """The ledger access of a removed member's lost nodes, which ends once their last shard has moved."""
 
-import asyncio
-
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import decode
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.health import PAGE_SIZE
 from fedvault.ledger.tables import Table, build_end_key, build_key
+from fedvault.runtime.tasks import sleep_until_tick
 
 PAGE_PAUSE_SECONDS = 0.02
 POLL_SECONDS = 1.0
@@ -57,7 +56,7 @@ class RetiredNodeAccess:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(PAGE_PAUSE_SECONDS if self._search_next_page() else POLL_SECONDS)
+            await sleep_until_tick(PAGE_PAUSE_SECONDS if self._search_next_page() else POLL_SECONDS)
 
     def find_identity(self, public_key: bytes) -> Identity | None:
         """Each call searches at most one page, so a node is refused while `run` searches a longer gap."""
