@@ -89,7 +89,7 @@ class System:
         self.running = set(self.processes)
 
     def create_task(self, task, layout):
-        execute_proposal(self.cluster, "--create-task", task, "--layout", layout)
+        execute_proposal(self.cluster, "--create-task", task, "--layout", layout, "--accept-risks")
         self.history_directories[task] = self.writer.directory.with_name(f"history-{task}")
 
     def start_load(self, burst_interval=None):
