@@ -14,6 +14,9 @@ MAX_WORKER_COUNT = 16
 # Some tests have host names of their own, which the developer's HTTPS_PROXY must not get.
 os.environ["FEDVAULT_PROXY"] = "none"
 
+# The servers and the commands do the same. Several workers' spinning BLAS threads slow a test a hundredfold.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
 # A subprocess that crashes prints its threads' stacks.
 os.environ["PYTHONFAULTHANDLER"] = "1"
 

@@ -20,7 +20,7 @@ def test_upgrade_in_steps_keeps_saved_updates_and_version_1_history_is_repaired(
     with open_cluster(tmp_path / "cluster") as cluster:
         auditor, validators = cluster.get_client(), cluster.list_names("validator")
         cluster.start(*validators[:3])
-        wait_until(lambda: read_head(cluster).config.version == 3)
+        wait_until(lambda: read_head(cluster).config.version == 4)
         assert cluster.get_status(validators[0]).awaits_keys
         cluster.kill()
         cluster.wipe(validators[3], "member-03-storage-0")

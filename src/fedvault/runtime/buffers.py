@@ -71,9 +71,13 @@ class BufferPool:
             self._collect_cycles(capacity)
         with self._lock:
             self.used_bytes += capacity
-            memory = next((memory for memory in self._idle if len(memory) == capacity), None)
+            # A `_release` during the search must not trim the list that is being searched.
+            idle, self._idle = self._idle, []
+            memory = next((memory for memory in idle if len(memory) == capacity), None)
             if memory is not None:
-                self._idle.remove(memory)
+                idle.remove(memory)
+            self._idle.extend(idle)
+            self.trim_idle_buffers(self.max_idle_bytes)
         if memory is None:
             memory = mmap.mmap(-1, capacity, flags=mmap.MAP_PRIVATE)
             # Huge pages save page faults, and give O_DIRECT fewer and larger segments (journal/26).

@@ -41,6 +41,8 @@ def list_parameters(function):
 def test_every_parameter_refuses_a_wrong_type(client, method_name, parameter, value):
     method = getattr(client, method_name)
     arguments = {name: VALID_ARGUMENTS[name] for name in list_parameters(method) if name in VALID_ARGUMENTS}
+    if method_name == "finish_update":
+        arguments["parent"] = object.__new__(Model)
     with pytest.raises(InvalidInputError, match=f"^{parameter} has type {type(value).__name__}, expected "):
         method(**arguments | {parameter: value})
 
