@@ -74,9 +74,10 @@ def test_periodic_step_resumes_at_the_last_tick_within_its_interval(
 ):
     monkeypatch.setattr(asyncio, "sleep", sleep := mock.AsyncMock())
 
-    async def run_step():
-        with mock.patch.object(asyncio.get_running_loop(), "time", return_value=start_time):
-            await sleep_until_tick(max_seconds)
+    class FixedClockLoop(asyncio.SelectorEventLoop):
+        def time(self):
+            return start_time
 
-    asyncio.run(run_step())
+    with asyncio.Runner(loop_factory=FixedClockLoop) as runner:
+        runner.run(sleep_until_tick(max_seconds))
     assert start_time + sleep.await_args.args[0] == pytest.approx(expected_end_time)
