@@ -1,6 +1,8 @@
 """Which validators are considered down, and how long a view may take."""
 
-from fedvault.consensus.settings import MIN_SILENCE_MARGIN_MS, ReplicaSettings
+from collections import deque
+
+from fedvault.consensus.settings import MIN_SILENCE_MARGIN_MS, VIEW_WINDOW, ReplicaSettings
 
 
 class Slowdown:
@@ -108,7 +110,8 @@ class ViewTimeout:
     def __init__(self, settings: ReplicaSettings, slowdown: Slowdown) -> None:
         self._settings, self._slowdown = settings, slowdown
         self._duration_ms = settings.min_view_timeout_ms
-        self._expired_view: int | None = None
+        # The views that expired since the last doubling. A slow link can delay a proposal by several.
+        self._expired_views = deque[int](maxlen=VIEW_WINDOW)
         self._consecutive_expiry_count = 0
 
     @property
@@ -116,13 +119,13 @@ class ViewTimeout:
         return self._slowdown.factor * self._duration_ms
 
     def record_expiry(self, view: int, has_proposal: bool, fault_count: int) -> None:
-        self._expired_view = view
+        self._expired_views.append(view)
         self._consecutive_expiry_count += 1
         if has_proposal or self._consecutive_expiry_count > fault_count:
             self._double_duration()
 
     def record_proposal(self, view: int) -> None:
-        if view == self._expired_view:
+        if view in self._expired_views:
             self._double_duration()
 
     def record_notarization(self, elapsed_ms: int) -> None:
@@ -135,6 +138,6 @@ class ViewTimeout:
         self._duration_ms = min(self._duration_ms, target_ms)
 
     def _double_duration(self) -> None:
-        self._expired_view = None
+        self._expired_views.clear()
         self._consecutive_expiry_count = 0
         self._duration_ms = min(self._settings.max_view_timeout_ms, 2 * self._duration_ms)

@@ -309,6 +309,21 @@ def test_view_timer_starts_when_the_burst_ends():
     assert harness.get_vote_kinds(view) == {VoteKind.NULLIFY}
 
 
+def test_proposal_that_is_several_views_late_doubles_the_timeout_once():
+    harness = create_harness(40)
+    forward_records(harness, update := harness.create_update(0))
+    harness.advance_time(MAX_BURST_MS)
+    views = range(harness.replica.view, harness.replica.view + 3)
+    for view in views:
+        harness.advance_time(VIEW_TIMEOUT_MS)
+        assert harness.get_vote_kinds(view) == {VoteKind.NULLIFY}
+        harness.receive(1, harness.create_certificate(VoteKind.NULLIFY, view))
+    assert harness.replica.view_timeout_ms == VIEW_TIMEOUT_MS
+    for view in views:
+        harness.receive(harness.get_leader(view), BlockProposal(harness.build_block(view, update).block, ()))
+        assert harness.replica.view_timeout_ms == 2 * VIEW_TIMEOUT_MS
+
+
 def test_complete_burst_and_its_close_share_a_block():
     harness = create_harness(4)
     harness.become_leader()
