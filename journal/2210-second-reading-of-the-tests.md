@@ -22,6 +22,10 @@ Promises 4 and 6 no longer exempt a copied update in a masked task, but no test 
 `test_copy_of_a_revoked_masked_update_reaches_no_model` does, and passes. Promise 10 had tests, but no row in `tests/README.md`.
 Promises 1 to 9, which include the brief's five, keep their tests, and the history checker also runs them on masked rounds.
 
+`test_promises_hold_in_masked_rounds_with_a_lying_member` failed now and then. The liar derived its seeds from its first decryption
+secret, also after its own edit had rotated that key, so its generator raised an error. It now uses the round's key. Two earlier runs
+took over 200 s and their errors were not kept; a liar that could no longer reach the required coverage is the likely cause.
+
 ## Accepted deletions
 
 | Tests | Verdict |

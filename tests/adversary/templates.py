@@ -16,6 +16,7 @@ from fedvault.formats.config import GROUPS, Aggregator, Auditor, Endpoint, LossH
 from fedvault.formats.encoding import decode, decode_typed
 from fedvault.formats.evaluations import MAX_METRIC_COUNT, Evaluation, EvaluationWithdrawalRecord
 from fedvault.formats.inspector_requests import InspectUpdate
+from fedvault.formats.masking import SEED_BYTES
 from fedvault.ledger.governance_changes import get_endpoints
 from fedvault.ledger.readers import list_reader_keys, list_round_recipients
 from fedvault.ledger.repair import create_move_claim, find_movable_shards
@@ -77,8 +78,14 @@ class Templates:
         """The words are zeros, so the checks know the update whatever its claims become."""
         view, head = self._view, self._view.ledger.head
         parameters = MaskParameters.from_round(view.genesis, head.round_config, head.state.masked_round)
-        secret, salt = self._signer.secrets["decryption"][-1], self._generator.randbytes(32)
-        self._seeds = derive_seeds(parameters, view.name, secret, salt)
+        # The member's own edits rotate its key, also to one whose secret it lacks.
+        secrets = {
+            keys.derive_encryption_public_key(item): item for item in self._signer.secrets["decryption"]
+        }
+        if secret := secrets.get(parameters.public_keys[view.name]):
+            self._seeds = derive_seeds(parameters, view.name, secret, self._generator.randbytes(32))
+        else:
+            self._seeds = self._generator.randbytes(SEED_BYTES * len(parameters.public_keys))
         words, norm = np.zeros(parameters.element_count, np.int32), 2.0 ** self._choice((-64, -2, 64))
         masked = mask_words(parameters, view.name, self._seeds, words, norm)
         return self.encode_update(masked.payload, view.genesis.masked_shape, masked.masking)
