@@ -23,7 +23,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2050 An inspector expands in processes](2050-an-inspector-expands-in-processes.md) | Worker processes take the oldest update's jobs first. Threads were 8 times slower. | Holds |
 | [2051 What an inspector stores](2051-what-an-inspector-stores.md) | One append-only file for each round has its seeds, challenges and release. | Holds |
 | [2070 One outbox file](2070-one-outbox-file.md) | Every call sends the round's first adapter, and near copies are found in the home's own sketches. | Holds |
-| [2071 The steps of a submission](2071-the-steps-of-a-submission.md) | No read barrier, the home's syncs beside the network, and pair masks during training. | Holds |
+| [2071 The steps of a submission](2071-the-steps-of-a-submission.md) | No read barrier, the home's syncs beside the network, and pair masks during training. | Revised by [2072](2072-reservation-order-and-lost-certificates.md) |
+| [2072 The home reserves first](2072-reservation-order-and-lost-certificates.md) | No validator reserves what the home has not, and a masked adapter whose certificate is missing is refused. | Holds |
 | [2090 Masked rounds in the one coordinator](2090-masked-rounds-in-the-coordinator.md) | The square sum follows the attested rows, any committee can report missing seeds, and idle workers expand masks. | Holds |
 | [2091 Standbys project on demand](2091-standbys-project-on-demand.md) | A standby projects only after a conflict or timeout, two inputs at a time. | Holds |
 | [2092 Projections travel before the close](2092-projections-travel-early.md) | The final report has only the hashes of the projections that were sent before. | Holds |

@@ -21,6 +21,7 @@ from tests.support.faulty_aggregators import shorten_seed_timeout
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
 from tests.support.faulty_servers import run_faulty
 from tests.support.interrupted_submissions import submit_until_uploaded
+from tests.support.masked_rounds import INSPECTORS, MASKED, MaskedRound
 from tests.support.storage import get_shard_root, locate_shards
 
 MEMBER = "member-00"
@@ -147,6 +148,21 @@ def test_submission_waits_for_the_inspector_and_names_it(cluster):
         client.submit_update(update, 1, timeout=0.1)
     cluster.start(*names)
     assert client.submit_update(update, 1, timeout=TIMEOUT).round_number == 1
+
+
+def test_timeout_names_the_limit_of_inspected_adapters(create_cluster):
+    """One inspector refuses a fourth adapter, and the other two, which could approve it, are down."""
+    cluster = create_cluster(aggregation=MASKED | {"inspectors": INSPECTORS}, rounds=MANUAL_CLOSE)
+    client, names, current = cluster.get_client(MEMBER), cluster.list_names("inspector"), MaskedRound(cluster)
+    cluster.kill(names[0])
+    for _ in range(3):
+        current.craft_update(MEMBER).create_record()
+    cluster.kill(names[1])
+    with (
+        defer_timeouts_to_stage("inspectors"),
+        pytest.raises(UnavailableError, match="has had 3 other updates inspected"),
+    ):
+        client.submit_update(current.updates[MEMBER], 1, timeout=5)
 
 
 def test_skip_checks_makes_a_second_masked_update_evidence(cluster):

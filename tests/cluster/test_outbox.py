@@ -1,9 +1,11 @@
 """The outbox file of a pending update, the order of its syncs, and the files of release 0.3."""
 
+import errno
 import os
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -20,6 +22,7 @@ from fedvault.formats.encoding import encode
 from fedvault.formats.requests import ReadBarrier
 from fedvault.home.directory import Home
 from fedvault.home.privacy_log import PrivacyLog
+from fedvault.home.signing_log import reserve_round
 from fedvault.home.sketch_log import MIN_RECENT_COUNT, SketchEntry, SketchLog
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
@@ -28,6 +31,7 @@ from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, copy_home, run_cluster, write_small_layout
 from tests.support.interrupted_submissions import (
     CrashError,
+    create_near_copy,
     list_outbox_files,
     submit_until_reserved,
     submit_until_uploaded,
@@ -52,10 +56,6 @@ def get_payload(cluster, update):
 def get_certified_adapter(cluster, certificate):
     ledger = (client := cluster.get_client()).session.ledger
     return client.run(ledger.get_record(certificate.ledger_index)).record.signed.statement.adapter_fingerprint
-
-
-def create_near_copy(update):
-    return {name: values * (1 + 2**-20) for name, values in update.items()}
 
 
 def get_refusal(client, update, parent):
@@ -324,3 +324,64 @@ def test_signed_update_stays_in_the_outbox_while_its_key_is_missing(cluster):
         client.finish_update(parent, timeout=TIMEOUT)
     hidden.rename(key_path)
     assert client.finish_update(parent, timeout=TIMEOUT).round_number == 1
+
+
+def fail_write_after_delay(*arguments, **options):
+    # The delay lets a concurrent request reach the validators.
+    time.sleep(0.5)
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+
+@pytest.mark.parametrize("privacy", ["plaintext", "masked"])
+def test_failed_reservation_in_the_home_reserves_nothing_at_the_validators(create_cluster, privacy):
+    cluster = create_cluster(aggregation={"privacy": privacy})
+    client = cluster.get_client(MEMBER)
+    parent, first, second = client.get_model(), *(cluster.create_update(MEMBER, seed) for seed in (1, 2))
+    with (
+        mock.patch("fedvault.home.signing_log.write_file", fail_write_after_delay),
+        pytest.raises(InvalidInputError, match="No space left"),
+    ):
+        client.submit_update(first, parent=parent, timeout=TIMEOUT)
+    certificate = client.submit_update(second, parent=parent, timeout=TIMEOUT)
+    assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, second))
+
+
+@pytest.mark.parametrize("fault", ["outbox_sync", "request_sync", "damaged_reservation"])
+def test_reserved_update_stays_in_the_outbox_after_a_disk_fault(create_cluster, fault):
+    cluster = create_cluster(aggregation={"privacy": "masked"})
+    client, update, sync = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1), os.fsync
+    parent = client.get_model()
+    submit_until_reserved(cluster, MEMBER, update)
+    pattern = {"outbox_sync": "/outbox/", "request_sync": ".masked", "damaged_reservation": "/sketches/"}[
+        fault
+    ]
+    if fault == "damaged_reservation":
+        next(cluster.get_home(MEMBER).glob("signed/*/1")).write_bytes(b"")
+
+    def fail_sync(descriptor):
+        if pattern in os.readlink(f"/proc/self/fd/{descriptor}").removeprefix(str(cluster.directory)):
+            raise OSError("Input/output error")
+        sync(descriptor)
+
+    with mock.patch("os.fsync", fail_sync), pytest.raises(InvalidInputError, match="was not submitted"):
+        client.finish_update(parent, timeout=TIMEOUT)
+    certificate = client.finish_update(parent, timeout=TIMEOUT)
+    assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, update))
+
+
+def test_call_that_loses_the_homes_reservation_does_not_block_the_winner(cluster):
+    client = cluster.get_client(MEMBER)
+    loser, winner = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
+    fingerprint = compute_fingerprint(get_payload(cluster, winner))
+
+    def reserve_for_winner_first(home, round_id, *arguments):
+        # The delay lets a concurrent request reach the validators.
+        time.sleep(0.5)
+        return reserve_round(home, round_id, fingerprint)
+
+    with (
+        mock.patch("fedvault.client.submission.reserve_round", reserve_for_winner_first),
+        pytest.raises(RefusedError, match=fingerprint.hex()),
+    ):
+        client.submit_update(loser, 1, timeout=TIMEOUT)
+    assert client.submit_update(winner, 1, timeout=TIMEOUT).fingerprint == fingerprint.hex()

@@ -12,6 +12,10 @@ class CrashError(Exception):
     """Stands for the end of the process."""
 
 
+def create_near_copy(update):
+    return {name: values * (1 + 2**-20) for name, values in update.items()}
+
+
 def list_outbox_files(home):
     return sorted(home.glob("outbox/*/*"))
 

@@ -6,6 +6,9 @@ after a rollback, after a round without a model, and in two tasks. A lying commi
 that almost equals an earlier one.
 
 No adapter is uploaded both masked and in plaintext, from any parent, and no near copy of it either.
+
+A recovery can lose the blocks of a released sum. So a masked adapter also counts as an input if the home may
+have requested a certificate for it that the ledger lacks.
 """
 
 import asyncio
@@ -21,7 +24,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats.requests import FingerprintQuery
 from fedvault.formats.round_ids import split_round_id
 from fedvault.formats.state import FingerprintEntry
-from fedvault.home.privacy_log import PrivacyLog
+from fedvault.home.privacy_log import MaskedRequest, PrivacyLog
 from fedvault.home.sketch_log import SketchEntry, SketchLog
 from fedvault.ledger.authorization import RETRAINING_ADVICE
 from fedvault.runtime.tasks import gather_all
@@ -69,6 +72,7 @@ class NearCopyCheck:
         self._log = SketchLog(session.home, round_state.parent.fingerprint)
         self._recent_log = SketchLog(session.home, None)
         self._privacy_log = PrivacyLog(session.home, "masked" if pinned.masked_round else "plaintext")
+        self._round_identity = pinned.compute_identity()
         self._parent_sketch: bytes | None = None
         self._change_norm: float | None = None
         self._pending_syncs: list[Callable[[], None]] = []
@@ -81,9 +85,42 @@ class NearCopyCheck:
                 "replay",
             )
 
+    def _list_other_requests(self, fingerprint: bytes) -> list[MaskedRequest]:
+        requests = dict.fromkeys(self._privacy_log.list_requests(fingerprint))
+        return [item for item in requests if item.identity != self._round_identity]
+
+    def _needs_comparison(self, earlier: SketchEntry) -> bool:
+        """A round takes one update of the member, so its own sketches matter only if a lost round had its id.
+
+        A comparison reads the parent, which may be unavailable.
+        """
+        return (
+            earlier.round_id != self._round_state.round_id
+            or self._privacy_log.has_other_privacy(earlier.fingerprint)
+            or bool(self._list_other_requests(earlier.fingerprint))
+        )
+
+    async def _check_certificates(self, fingerprint: bytes, relation: str) -> None:
+        """Raise RefusedError if the ledger lacks another round's certificate of the adapter `fingerprint`."""
+        ledger, member = self._session.ledger, self._session.home.name
+        for request in self._list_other_requests(fingerprint):
+            head = await ledger.read_barrier()
+            if request.identity == PinnedRound.from_head(head).compute_identity():
+                # This check's round has ended, so it takes no update.
+                continue
+            query = FingerprintQuery(member, request.fingerprint)
+            if await ledger.run_query(query, FingerprintEntry | None, head) is None:
+                raise RefusedError(
+                    f"the update {relation} one that this home has signed for round {request.round_id}. The "
+                    "ledger lacks that certificate, so a recovery may have lost a sum that contains it; "
+                    f"{RETRAINING_ADVICE}",
+                    "replay",
+                )
+
     async def check_before_upload(self) -> None:
         """Raise RefusedError, or record what must precede the update's upload."""
         self._check_privacy(fingerprint := self._update.fingerprint, "equals")
+        await self._check_certificates(fingerprint, "equals")
         await self._record_update(skips_checks=False)
         # Of two simultaneous calls, at least one finds the other's record.
         self._check_privacy(fingerprint, "equals")
@@ -140,10 +177,12 @@ class NearCopyCheck:
                 continue
             if not (new and is_near_copy):
                 return
-            for earlier in new:
+            for earlier in filter(self._needs_comparison, new):
                 if await is_near_copy(entry, earlier):
                     self._check_privacy(earlier.fingerprint, "nearly equals")
-                    await _refuse_input(self._session, earlier)
+                    if earlier.round_id != entry.round_id:
+                        await _refuse_input(self._session, earlier)
+                    await self._check_certificates(earlier.fingerprint, "nearly equals")
             compared.update(new)
 
     async def _record_update(self, *, skips_checks: bool) -> None:

@@ -30,6 +30,7 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.remote.certification import certify_blob, check_authorization
 from fedvault.remote.shard_writer import Upload
 from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, compute_transfer_timeout
+from fedvault.runtime.tasks import set_timeout_cause
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import encode_payload
 from fedvault.shards.geometry import Geometry
@@ -155,6 +156,11 @@ class SignedUpdate:
             return MaskedUpdateRecord(request, receipts, self._approvals)
         return UpdateRecord(request, receipts)
 
+    def _report_cause(self, cause: str) -> None:
+        """Until every shard is stored, a timeout describes the upload."""
+        if self.is_stored:
+            set_timeout_cause(cause)
+
     async def collect_approvals(self) -> None:
         """Return once a majority of the inspectors has approved the update, if it is masked."""
         if self.encoded.statement.masking and not self._approvals:
@@ -162,7 +168,12 @@ class SignedUpdate:
 
             session = self._session
             self._approvals = await collect_approvals(
-                session.pool, session.ledger, self._round_config, self.authorization, self.encoded.seeds
+                session.pool,
+                session.ledger,
+                self._round_config,
+                self.authorization,
+                self.encoded.seeds,
+                self._report_cause,
             )
 
     async def certify(self) -> RecordProof:

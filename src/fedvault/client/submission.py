@@ -1,7 +1,8 @@
 """The submission of a member's update: write the outbox, upload, reserve the round, certify.
 
 One loop executes the steps of `decide_next_step`. A certification request is signed only once these are
-durable: the outbox file, the update's sketch, the home's reservation, and that of a quorum of validators.
+durable: the outbox file, the update's sketch, the home's reservation, that of a quorum of validators, and,
+for a masked update, the home's record of the request.
 """
 
 import asyncio
@@ -46,6 +47,7 @@ from fedvault.formats.config import Config
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.formats.state import UpdateEntry
 from fedvault.home.outbox import OutboxFile, OutboxHeader, remove_outdated_updates
+from fedvault.home.privacy_log import MaskedRequest, PrivacyLog
 from fedvault.home.signing_log import Reservation, StoredUpdate, read_reservation, reserve_round
 from fedvault.home.training_log import TrainingLog
 from fedvault.home.upgraded_submissions import convert_submission_files
@@ -128,8 +130,9 @@ class Submission:
                 certificate = await self._run_steps()
             except (RefusedError, InvalidInputError) as error:
                 # A later call must not certify an update that was reported as refused.
-                if error.code in _FINAL_ERROR_CODES or not read_reservation(self.session.home, self.round_id):
-                    await _write_to_home(partial(self._outbox.remove, self.update.fingerprint))
+                is_final = error.code in _FINAL_ERROR_CODES
+                remove = self._outbox.remove if is_final else self._outbox.remove_unreserved
+                await _write_to_home(partial(remove, self.update.fingerprint))
                 raise
         await _write_to_home(self._outbox.remove)
         return certificate
@@ -303,9 +306,20 @@ class Submission:
             raise self._create_conflict(reserved.fingerprint)
 
     async def reserve_round(self, signed: SignedUpdate, *, is_dry_run: bool) -> None:
-        """Reserve the round at the validators and in the home at once. Raise RefusedError for a conflict."""
-        home_writes = [] if is_dry_run else [self._reserve_in_home(signed)]
-        await gather_all([self._reserve_at_validators(signed, is_dry_run=is_dry_run), *home_writes])
+        """Reserve the round in the home, and then at the validators. Raise RefusedError for a conflict.
+
+        In this order, a home without a reservation knows that it has made none at any validator.
+        """
+        if not is_dry_run:
+            await self._reserve_in_home(signed)
+        await self._reserve_at_validators(signed, is_dry_run=is_dry_run)
+
+    async def _record_request(self, signed: SignedUpdate) -> None:
+        """This follows the validators' reservation, so an update that is late for it may be repeated."""
+        if identity := PinnedRound.from_head(self.head).compute_identity():
+            request = MaskedRequest(self.round_id, identity, signed.encoded.statement.fingerprint)
+            log = PrivacyLog(self.session.home, "masked")
+            await _write_to_home(partial(log.add_request, self.update.fingerprint, request))
 
     async def store_update(self, signed: SignedUpdate) -> None:
         """Reserve the round only after the upload, so that a home that is lost before binds no other."""
@@ -315,7 +329,7 @@ class Submission:
 
         async with start_tasks(
             self.reserve_round(signed, is_dry_run=True),
-            run_in_background(signed.collect_approvals),
+            signed.collect_approvals(),
             run_in_background(self.sync_home),
         ) as (dry_run, inspection, home_sync):
             if self._is_repeated_upload:
@@ -376,6 +390,7 @@ class Submission:
         config = self.ledger.head.config
         try:
             await self.store_update(signed)
+            await self._record_request(signed)
             self._is_record_sent = True
             return await signed.certify()
         except (RefusedError, InvalidInputError, UnavailableError) as error:

@@ -15,6 +15,7 @@ from fedvault.formats.encoding import Buffer, Digest, Struct, decode, encode
 from fedvault.formats.round_ids import RoundId, format_round_id, parse_round_id, split_round_id
 from fedvault.formats.state import RoundState
 from fedvault.home.directory import Home
+from fedvault.home.signing_log import has_reservation_file
 from fedvault.runtime.files import create_directory, create_unsynced_file, sync_file
 
 # A multiple of the page size keeps the mapped tensors aligned.
@@ -51,6 +52,7 @@ class OutboxFile:
     """The file of one round. Processes that share the home agree on the first update that one adds."""
 
     def __init__(self, home: Home, round_id: RoundId) -> None:
+        self._home, self._round_id = home, round_id
         self.path = _get_directory(home) / format_round_id(round_id)
 
     def _create_write_error(self, error: Exception) -> InvalidInputError:
@@ -73,8 +75,9 @@ class OutboxFile:
             with suppress(FileNotFoundError):
                 sync_file(self.path)
         except (OSError, DurabilityError) as error:
-            # A failed fsync may have dropped the data, and another one could report success.
-            self.remove()
+            # A failed fsync may have dropped the data, and another one could report success. A reserved
+            # update was synced before its reservation.
+            self.remove_unreserved()
             raise self._create_write_error(error) from error
 
     def read_header(self) -> OutboxHeader | None:
@@ -103,6 +106,11 @@ class OutboxFile:
         if fingerprint is None or ((header := self.read_header()) and header.fingerprint == fingerprint):
             with suppress(OSError):
                 self.path.unlink()
+
+    def remove_unreserved(self, fingerprint: bytes | None = None) -> None:
+        """Like `remove`, unless a validator may have reserved the round, and then takes no other update."""
+        if not has_reservation_file(self._home, self._round_id):
+            self.remove(fingerprint)
 
 
 def remove_outdated_updates(home: Home, round_state: RoundState) -> None:

@@ -1,15 +1,28 @@
-"""Whether a home has uploaded an adapter masked or in plaintext: one empty file for each adapter.
+"""Whether a home has uploaded an adapter masked or in plaintext: one file for each adapter.
 
 A plaintext round's readers see an upload, even if it is never certified. They could subtract that adapter
 from a masked sum, and so isolate the other inputs.
+
+A masked adapter's file has a line for each round in which the home may have requested its certificate.
 """
 
+import re
 from pathlib import Path
+from typing import NamedTuple
 
 from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.formats.config import Privacy
+from fedvault.formats.round_ids import RoundId, format_round_id, parse_round_id
 from fedvault.home.directory import Home
-from fedvault.runtime.files import create_directory, create_empty_file, sync_directory
+from fedvault.runtime.files import create_directory, create_empty_file, sync_descriptor, sync_directory
+
+
+class MaskedRequest(NamedTuple):
+    """A certification request for the masked payload with `fingerprint`, in the round `identity`."""
+
+    round_id: RoundId
+    identity: bytes
+    fingerprint: bytes
 
 
 class PrivacyLog:
@@ -38,6 +51,32 @@ class PrivacyLog:
             create_directory(self._directory)
             create_empty_file(path := self._get_path(fingerprint, self.privacy))
             path.stat()
+        except (OSError, DurabilityError) as error:
+            raise self._create_error(error) from error
+
+    def list_requests(self, adapter_fingerprint: bytes) -> list[MaskedRequest]:
+        """An incomplete line is ignored: its request was never signed."""
+        try:
+            text = self._get_path(adapter_fingerprint, "masked").read_text(errors="replace")
+        except (FileNotFoundError, NotADirectoryError):
+            return []
+        except OSError as error:
+            raise self._create_error(error) from error
+        return [
+            MaskedRequest(parse_round_id(name), bytes.fromhex(identity), bytes.fromhex(fingerprint))
+            for name, identity, fingerprint in re.findall(r"(\S+) ([0-9a-f]{64}) ([0-9a-f]{64})", text)
+        ]
+
+    def add_request(self, adapter_fingerprint: bytes, request: MaskedRequest) -> None:
+        """Record `request` durably. `add_upload` and `sync` have preceded the call."""
+        path = self._get_path(adapter_fingerprint, "masked")
+        line = f"\n{format_round_id(request.round_id)} {request.identity.hex()} {request.fingerprint.hex()}\n"
+        try:
+            # A retry appends again, because a failed fsync may have dropped the earlier line.
+            with path.open("a") as file:
+                file.write(line)
+                file.flush()
+                sync_descriptor(file.fileno(), path)
         except (OSError, DurabilityError) as error:
             raise self._create_error(error) from error
 

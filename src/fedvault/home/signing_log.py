@@ -66,6 +66,15 @@ def read_reservation(home: Home, round_id: RoundId) -> Reservation | None:
     return _read_file(_get_path(home, round_id))
 
 
+def has_reservation_file(home: Home, round_id: RoundId) -> bool:
+    """The file precedes each request that reserves the round at a validator. It may be damaged."""
+    try:
+        _get_path(home, round_id).lstat()
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError | NotADirectoryError)
+    return True
+
+
 def _read_file(path: Path) -> Reservation | None:
     try:
         return _decode_reservation(path.read_bytes().strip())

@@ -72,7 +72,7 @@ class SketchLog:
         return kept
 
     def add_entry(self, entry: SketchEntry, compared: Container[SketchEntry] | None) -> list[SketchEntry]:
-        """Return the entries of other rounds that `compared` lacks. Without any, add `entry`.
+        """Return the other entries that `compared` lacks. Without any, add `entry`.
 
         So of two simultaneous calls, one gets the other's entry. With `compared=None`, `entry` is always
         added. Raise BlockingIOError during another call. Only `sync` makes the entry durable.
@@ -84,7 +84,7 @@ class SketchLog:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 try:
                     entries = self._decode_entries(data := file.read())
-                    others = (item for item in entries if item.round_id != entry.round_id)
+                    others = (item for item in entries if item[:2] != entry[:2])
                     if compared is not None and (new := [item for item in others if item not in compared]):
                         return new
                     if all(item[:2] != entry[:2] for item in entries):

@@ -77,7 +77,12 @@ def _combine_refusals(subject: str, refusals: Mapping[str, FedvaultError]) -> Fe
 
 
 async def collect_approvals(
-    pool: ConnectionPool, ledger: LedgerClient, round_config: Config, signed: SignedStatement, seeds: bytes
+    pool: ConnectionPool,
+    ledger: LedgerClient,
+    round_config: Config,
+    signed: SignedStatement,
+    seeds: bytes,
+    report_cause: Callable[[str], None] = set_timeout_cause,
 ) -> tuple[MemberSignature, ...]:
     """Return the `approvals` of a MaskedUpdateRecord. `seeds` go only to the keys that the round pins.
 
@@ -103,7 +108,9 @@ async def collect_approvals(
                 approvals[name] = signature
                 break
             except FedvaultError as error:
-                set_timeout_cause(f"the inspector {name!r}: {error}")
+                # A refusal is not repeated, so another inspector's retries must not hide it.
+                causes = (refusals | {name: error}).items()
+                report_cause("; ".join(f"the inspector {key!r}: {cause}" for key, cause in causes))
                 if _is_refusal(error) and error.code not in _TEMPORARY_REFUSAL_CODES:
                     refusals[name] = error
                     break
