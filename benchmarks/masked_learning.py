@@ -68,7 +68,9 @@ def run_masked_rounds(scenario, seed, round_count, directory, outlier_factor=1):
     members = [{"name": f"member-{index:02}", "weight": size} for index, size in enumerate(scenario.sizes)]
     for member in members[SERVER_MEMBER_COUNT:]:
         member["roles"] = ["trainer"]
-    settings = {"model": directory / "initial", "aggregation": {"privacy": "masked"}}
+    # A dominant member's update makes up most of each model.
+    aggregation = {"privacy": "masked", "accept_exposed_updates": True}
+    settings = {"model": directory / "initial", "aggregation": aggregation}
     if len(set(scenario.sizes)) > 1:
         # With fewer inputs, the largest member's update could be nearly the whole sum.
         settings |= {"rounds": {"min_updates": len(members)}}

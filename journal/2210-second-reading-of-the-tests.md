@@ -85,3 +85,8 @@ indentation, counts in neither column.
 
 That is short of the goal of 2,000 lines. 0a036d9e removed 103 more and added 56, in code that no release had. Over all commits up to
 729f6bb8, 2,431 of the release's lines were removed or rewritten, and 7,417 are new, so the source grew by 4,986 lines of code.
+
+## Later changes
+
+Another model, which did not write it, read the change of `test_twins_fork_the_chain_only_if_the_quorum_is_too_small`. It is as strict: the
+correct quorum must still fail in no partition, and the planted one must still fork in one.

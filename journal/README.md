@@ -35,6 +35,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2150 One rule for optimizers](2150-one-rule-for-optimizers.md) | Adam, AdamW and SGD keep their state, and any other optimizer is rebuilt or refused. Nothing searches the user's process. | Holds |
 | [2151 The base config, and other reports](2151-the-base-config-and-other-reports.md) | The spec pins the base model's `config.json`, and no transfer is cancelled before `timeout`. | Holds |
 | [2152 Masked learning](2152-masked-learning.md) | 40 unequal members end within 0.001% of FedAvg. A dominant member is clipped during a warm-up. | Holds |
+| [2170 Fewer blocks for spread arrivals](2170-fewer-blocks-for-spread-arrivals.md) | Updates share a block until the close is near, and absent keys are remembered. A tiny round takes a quarter less CPU time. | Holds |
+| [2171 An idle consortium](2171-an-idle-consortium.md) | Heartbeats and periodic steps share wakeups, and every second idle heartbeat is omitted. | Holds |
 | [2190 What colluders and inspectors learn](2190-what-colluders-and-inspectors-learn.md) | A masked task's exposure rule subtracts g members, and a masked model has at least 2,240 values. | Holds |
 | [2210 A second reading of the tests](2210-second-reading-of-the-tests.md) | A verdict for each deleted or changed test, with nine findings, and the lines of code that the simplifications removed. | Holds |
 

@@ -275,10 +275,12 @@ def test_two_adapters_with_equal_words_have_different_masked_fingerprints():
     fingerprints = set()
     for scale in (1e-3, 2e-3):
         consortium = MaskedConsortium()
-        for index in range(4):
-            consortium.submit(index, consortium.create_payload(scale=1e10))
-        consortium.close()
-        consortium.certify(consortium.aggregate())
+        # Each round of large norms coarsens the step by a limited factor.
+        for _ in range(2):
+            for index in range(4):
+                consortium.submit(index, consortium.create_payload(scale=1e10))
+            consortium.close()
+            consortium.certify(consortium.aggregate())
         statement = consortium.submit(0, consortium.create_payload(scale)).signed.statement
         masking, parameters = statement.masking, consortium.get_mask_parameters(consortium.head)
         assert 0 < masking.norm * parameters.compute_multiplier("member-00", masking.clip_factor) < 0.5
