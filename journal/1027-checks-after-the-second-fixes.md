@@ -9,7 +9,7 @@ messages now say that the update was not submitted, and the test has a case for 
 
 ## What the fixes cost
 
-[Performance](../docs/performance.md#against-release-02) has the comparison with bc2ea0d. It covers every change since then, and I timed none alone. A submission now also waits
+[Performance](2004-bursts-on-one-machine.md#release-03-against-release-02) has the comparison with bc2ea0d. It covers every change since then, and I timed none alone. A submission now also waits
 for a shared block, a read barrier and its holders' confirmation. In the six rounds of each commit, a burst took 6.0 to 13.1 s with 0.2, and 5.4 to 6.2 s now.
 
 An earlier comparison with 1b18e70 lost that commit's figures, because the rows above filled its output. Its whole runs took 82, 82 and 108 s, against 89, 76 and 86 s,

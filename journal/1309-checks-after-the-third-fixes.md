@@ -15,7 +15,7 @@ Seeds 41002 and 31514 were not repeated.
 
 ## What the fixes cost
 
-[Performance](../docs/performance.md#against-release-02) compares 687ccb0 with bc2ea0d. That host was slower than the one of [1027](1027-checks-after-the-second-fixes.md), also for 0.2,
+[Performance](2004-bursts-on-one-machine.md#release-03-against-release-02) compares 687ccb0 with bc2ea0d. That host was slower than the one of [1027](1027-checks-after-the-second-fixes.md), also for 0.2,
 so the two tables do not show what these entries added. I timed no fix alone. The validators' CPU time in a burst is 75 to 80 s, against 21 to 23.
 
 An earlier comparison with 222f41e lost that commit's summary, because I had cut the output. Its whole runs took 104, 87 and 87 s against 105, 76 and 76, and 1,730, 1,420 and 1,446 CPU seconds

@@ -19,7 +19,7 @@ All 6,101 updates read back, and 896 models were recomputed. It found only [1609
 
 ## Slow bursts on one machine
 
-In the [comparison with 0.2](../docs/performance.md#against-release-02), one burst of d165b5c took 46.9 s. So 12 further bursts of it alternated with 12 of 61fff11.
+In the [comparison with 0.2](2004-bursts-on-one-machine.md#release-03-against-release-02), one burst of d165b5c took 46.9 s. So 12 further bursts of it alternated with 12 of 61fff11.
 The slowest took 14.7 and 12.0 s against 47.9 and 25.7, and the medians were 6.0 and 8.2. So these fixes did not bring them. The time passes before the updates are saved, and the kernel reported
 that all tasks waited for I/O during 9 to 25% of a run's last minute. The disk is therefore a likely cause, but that was not shown. None of six bursts of 0.2 took over 7.9 s.
 
