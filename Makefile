@@ -3,8 +3,9 @@ VENV ?= .venv
 
 .PHONY: demo test lint install clean
 
+# Without ARGS there are 40 members, whose masked rounds do not fit in 24 GB of memory.
 demo: $(VENV)/.installed
-	$(VENV)/bin/fedvault demo $(ARGS)
+	$(VENV)/bin/fedvault demo $(or $(ARGS),--privacy plaintext)
 
 # tests/conftest.py chooses the worker count from the cores and memory.
 test: $(VENV)/.installed-dev

@@ -37,7 +37,7 @@ of 2.7 s, and up to 16 s. With one BLAS thread and pair masks prepared in advanc
 one thread, so no earlier measurement had shown it. Between A and B, the aggregators' changes ([2090](2090-masked-rounds-in-the-coordinator.md) to 2093) also moved the attestation from 1.1 s after the
 last `saved` to 0.6, and the download's ([2111](2111-the-end-of-a-masked-round.md)) shortened the slowest member's tail. They were not measured apart at this size.
 
-**C is slower than B, and the cause is not separated.** Five or six of its machines were much slower than the rest. It also has the spacing of blocks
+**C is slower than B, and the cause is not separated.** Several of its machines were much slower than the rest. It also has the spacing of blocks
 ([2170](2170-fewer-blocks-for-spread-arrivals.md)), with which the median wait for a commit rose from 0.17 to 0.50 s with spread arrivals.
 
 ## Where the time goes in C

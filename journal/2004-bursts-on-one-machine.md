@@ -130,3 +130,8 @@ machine, over loopback. Uneven arrivals are spread over 6 s.
 So where all members share one machine, an update is saved about 1 s later, and a round takes 1.3 to 1.4 times the
 CPU time. One burst took 47 s. Such [slow bursts](1690-checks-of-the-last-fixes.md) recur on that machine,
 perhaps because of its disk.
+
+## The masked demo
+
+`fedvault demo` with 40 masked members passed in 135 s on 32 cores, and the machine's used memory rose by 33 GB. On 2 cores it rose by 31 GB, and the
+first round had not ended when the run was interrupted after 470 s. So `make demo` without arguments stays in plaintext until that fits in 24 GB.
