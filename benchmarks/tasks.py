@@ -53,7 +53,12 @@ class TaskBenchmark:
         participants = list_participants(self._config, self._members, {})
         tasks = [NewTask(name, self._spec, self._payload) for name in names]
         changes = [
-            *(draft_task(self._config, task, participants, SetPrivacy(task.name)) for task in tasks),
+            *(
+                draft_task(
+                    self._config, task, participants, SetPrivacy(task.name, self._config.rounds.privacy)
+                )
+                for task in tasks
+            ),
             *later_changes,
         ]
         proposer = self._proposer

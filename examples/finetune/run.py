@@ -32,7 +32,8 @@ def create_cluster(directory: Path, options: argparse.Namespace) -> Path:
     config_path = directory / "consortium.toml"
     # Every round waits for all members, so the result does not depend on their speed.
     config_path.write_text(
-        f'[rounds]\nmin_updates = {options.members}\n[aggregation]\nrule = "{options.rule}"\n{members}'
+        f"[rounds]\nmin_updates = {options.members}\n"
+        f'[aggregation]\nrule = "{options.rule}"\nprivacy = "{options.privacy}"\n{members}'
     )
     cluster = directory / "cluster"
     run_fedvault("cluster", "init", cluster, "--model", directory / "initial", "--config", config_path)
@@ -62,6 +63,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--steps", type=int, default=10, help="optimizer steps per member and round")
     parser.add_argument("--rule", default="scaled_clipped_mean", help="the aggregation rule")
+    parser.add_argument("--privacy", default="masked", help="plaintext, for the rules mean and trimmed_mean")
     parser.add_argument("--update-scale", type=float, default=1.0, help="multiplies the last member's delta")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)

@@ -70,10 +70,20 @@ def read_shard(cluster, organization, key_name, round_number, member, task="defa
     return client.run(call_holder(), TIMEOUT)
 
 
+def list_privacy_options(cluster):
+    """Return the options that give a new task the privacy of `default`."""
+    return () if read_head(cluster).config.is_masked else ("--privacy", "plaintext")
+
+
 def execute_proposal(cluster, *options):
-    """The first active members that `options` do not name propose and approve, until it is executed."""
+    """The first active members that `options` do not name propose and approve, until it is executed.
+
+    A new task has the privacy of `default`, unless `options` set one.
+    """
     proposer = min(read_head(cluster).config.voters, key=lambda name: name in options)
     selection = () if "--task" in options else ("--task", "default")
+    if "--create-task" in options and not {"--privacy", "privacy"}.intersection(options):
+        selection += list_privacy_options(cluster)
     status = cluster.run_cli("governance", "propose", *selection, *options, "--reason", "test", home=proposer)
     return approve_proposal(cluster, status, options)
 

@@ -208,7 +208,8 @@ def run_cluster(
         {"storage_nodes": storage_nodes if "storage" in member.get("roles", ["storage"]) else 0} | member
         for member in members
     ]
-    converted = convert_settings({"members": members, **settings})
+    aggregation = {"privacy": "plaintext"} | settings.get("aggregation", {})
+    converted = convert_settings({"members": members, **settings, "aggregation": aggregation})
     spec, payload = load_layout(layout) if layout else create_spec(model)
     if not layout and (base_directory := find_checkpoint(model.parent / "base_model")):
         spec = replace_base_digest(

@@ -52,7 +52,12 @@ def create_trainer_namespace():
 def main(directory):
     trainer_namespace = create_trainer_namespace()
     members = [{"name": name, "storage_nodes": 2} for name in SERVER_MEMBERS]
-    settings = convert_settings({"members": [*members, {"name": "clinic", "roles": ["trainer"]}]})
+    settings = convert_settings(
+        {
+            "members": [*members, {"name": "clinic", "roles": ["trainer"]}],
+            "aggregation": {"privacy": "plaintext"},
+        }
+    )
     spec, payload = load_layout(write_sliced_layout(directory, 3))
     cluster = ClusterDirectory(directory / "cluster")
     create_cluster(cluster.directory, settings, spec, payload, BASE_PORT, [SERVER_HOST] * 5)

@@ -34,7 +34,8 @@ def require_namespaces():
 def arguments(tmp_path):
     config = tmp_path / "consortium.toml"
     config.write_text(
-        "".join(
+        'aggregation.privacy = "plaintext"\n'
+        + "".join(
             f'[[members]]\nname = "{name}"\nweight = {weight}\nstorage_nodes = 2\n'
             for weight, name in enumerate(MEMBERS, 1)
         )

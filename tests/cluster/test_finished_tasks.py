@@ -25,6 +25,7 @@ from tests.cluster.governance_support import (
     approve_proposal,
     create_newcomer,
     execute_proposal,
+    list_privacy_options,
     read_head,
     submit_shares,
 )
@@ -49,7 +50,12 @@ def withdraw_final_model(cluster, task, successor, output_directory):
     assert client.get_model(timeout=TIMEOUT).fingerprint == poisoned.fingerprint
 
     replacements = {"summaries": task, "summaries-2": successor, "last-good": output_directory}
-    replacements |= {"50": 2, "49": 1, "west": SENDER, "north": PARTICIPANT_OPTIONS[1:]}
+    replacements |= {
+        "50": 2,
+        "49": 1,
+        "west": SENDER,
+        "north": [*PARTICIPANT_OPTIONS[1:], *list_privacy_options(cluster)],
+    }
     with open_runbook(cluster, "A finished task's model is wrong", replacements, SENDER) as runbook:
         index = approve_proposal(cluster, runbook.run("governance propose --task"))["executed_index"]
         runbook.run("model get")

@@ -13,10 +13,12 @@ from fedvault.local_cluster.ports import reserve_ports
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL, run_cli
 
 MEMBERS = ["north", "east", "south", "west"]
-CONFIG = '[aggregation]\naggregators = ["north"]\n[storage]\nparity_shards = 1\n' + "".join(
+MASKED_CONFIG = "[aggregation]\n[storage]\nparity_shards = 1\n" + "".join(
     f'[[members]]\nname = "{name}"\nweight = {weight}\n' for weight, name in enumerate(MEMBERS, 1)
 )
-MASKED_CONFIG = CONFIG.replace('aggregators = ["north"]', 'privacy = "masked"')
+PLAINTEXT_CONFIG = MASKED_CONFIG.replace(
+    "[storage]", 'privacy = "plaintext"\naggregators = ["north"]\n[storage]'
+)
 NEUTRALS = ["notary", "registry", "university"]
 
 
@@ -38,7 +40,7 @@ def found_consortium(root, base_port, inspectors=()):
         shutil.copy(root / name / "home/public.json", shared / f"{name}.json")
         for name in [*MEMBERS, "audit", *inspectors]
     ]
-    (shared / "consortium.toml").write_text(MASKED_CONFIG if inspectors else CONFIG)
+    (shared / "consortium.toml").write_text(MASKED_CONFIG if inspectors else PLAINTEXT_CONFIG)
     run_cli(
         "found",
         "draft",
@@ -127,7 +129,9 @@ def test_draft_states_the_machines_readers_tolerance_and_burst_time(tmp_path):
         run_cli("found", "member", "--home", tmp_path / name, *options, "--address", f"aggregator-2={name}:1")
     run_cli("found", "auditor", "--home", tmp_path / "audit", "--name", "audit")
     tables = "".join(f'[[members]]\nname = "{name}"\nlink_mbit = 1\n' for name in MEMBERS)
-    (config := tmp_path / "consortium.toml").write_text(f'[aggregation]\naggregators = "members"\n{tables}')
+    (config := tmp_path / "consortium.toml").write_text(
+        f'[aggregation]\nprivacy = "plaintext"\naggregators = "members"\n{tables}'
+    )
     options = ["--config", config, "--model", SMALL_MODEL, "--output", tmp_path / "draft", "--json"]
     command = ["found", "draft", *tmp_path.glob("*/public.json"), *options]
     assert "members.weight is missing" in run_cli(*command, expected_status=2).json["message"]

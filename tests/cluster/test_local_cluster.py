@@ -39,7 +39,7 @@ def list_pids(directory):
 
 def test_cluster_life_cycle(tmp_path):
     directory, name = tmp_path / "my cluster", "member-01-storage-3"
-    with reserve_ports(24) as base_port, guard_cluster(directory):
+    with reserve_ports(25) as base_port, guard_cluster(directory):
         run_cli(
             "cluster", "init", directory, "--model", SMALL_MODEL, "--members", 4, "--base-port", base_port
         )
@@ -48,8 +48,8 @@ def test_cluster_life_cycle(tmp_path):
         }
         run_cli("cluster", "start", directory.name, cwd=tmp_path)
         before = get_processes(directory)
-        assert [item["role"] for item in before.values()].count("aggregator") == 3
-        assert (len(before), {item["state"] for item in before.values()}) == (23, {"ready"})
+        assert [item["role"] for item in before.values()].count("aggregator") == 4
+        assert (len(before), {item["state"] for item in before.values()}) == (25, {"ready"})
         assert (
             run_cli("round", "show", "--home", directory / "auditors/auditor-0", "--json").json["round"] == 1
         )

@@ -76,7 +76,7 @@ def test_storage_organization_scrubs_its_nodes(cluster):
 
 def test_benchmark_adds_trainers(tmp_path):
     options = ["--members", 4, "--trainers", 7, "--rounds", 1, "--arrivals", "burst", "--json"]
-    paths = ["--layout", write_small_layout(tmp_path), "--directory", tmp_path / "cluster"]
+    paths = ["--layout", write_small_layout(tmp_path, 512), "--directory", tmp_path / "cluster"]
     report = run_cli("bench", *options, *paths).json
     assert (report["validators"], len(report["rounds"][0]["saved_seconds"])) == (4, 7)
 

@@ -14,7 +14,7 @@ from unittest import mock
 import pytest
 
 from fedvault import Client
-from fedvault.founding.settings import ConsortiumSettings, MemberSettings
+from fedvault.founding.settings import AggregationSettings, ConsortiumSettings, MemberSettings
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench import observers
 from fedvault.local_cluster.bench.member import MemberGroup
@@ -115,7 +115,11 @@ def start_benchmark(directory, member_count, create_group=UntimedMemberGroup):
         mock.patch.object(observers, "POLL_INTERVAL_SECONDS", LONG_DELAY_SECONDS),
         mock.patch.object(Benchmark, "start_members", partialmethod(Benchmark.start_members, create_group)),
         run_benchmark_cluster(
-            ConsortiumSettings(members), layout, directory / "cluster", ROUND_COUNT, TIMEOUT
+            ConsortiumSettings(members, aggregation=AggregationSettings(privacy="plaintext")),
+            layout,
+            directory / "cluster",
+            ROUND_COUNT,
+            TIMEOUT,
         ) as benchmark,
     ):
         yield benchmark

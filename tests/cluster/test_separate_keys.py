@@ -6,7 +6,12 @@ import shutil
 import pytest
 
 from fedvault import Client, RefusedError
-from tests.cluster.governance_support import approve_proposal, create_newcomer, execute_proposal
+from tests.cluster.governance_support import (
+    approve_proposal,
+    create_newcomer,
+    execute_proposal,
+    list_privacy_options,
+)
 from tests.cluster.harness import TIMEOUT, copy_home, run_cli
 from tests.cluster.task_support import OTHER_MODEL
 
@@ -66,6 +71,7 @@ def test_home_with_only_the_admin_key_creates_a_task(cluster, tmp_path, has_moni
     if has_monitor_key:
         run_cli("keys", "rotate", "monitor", "--home", admin_home)
     options = ("--create-task", "second", "--model", OTHER_MODEL, "--reason", "test", "--json")
+    options += list_privacy_options(cluster)
     approve_proposal(
         cluster, json.loads(run_cli("governance", "propose", *options, "--home", admin_home).stdout)
     )

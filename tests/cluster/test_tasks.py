@@ -20,7 +20,13 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.keyring import fetch_group_key
 from fedvault.shards.fingerprints import compute_fingerprint
-from tests.cluster.governance_support import approve_proposal, execute_proposal, read_head, read_shard
+from tests.cluster.governance_support import (
+    approve_proposal,
+    execute_proposal,
+    list_privacy_options,
+    read_head,
+    read_shard,
+)
 from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until, write_sliced_layout
 from tests.cluster.task_support import OTHER_MODEL, OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 from tests.support import independent_verifier
@@ -178,6 +184,7 @@ def test_stalled_and_paused_tasks_hold_up_no_other(cluster):
         "lost",
         "--model",
         SMALL_MODEL,
+        *list_privacy_options(cluster),
         "--reason",
         "test",
         home="member-00",
@@ -209,7 +216,9 @@ def test_stalled_and_paused_tasks_hold_up_no_other(cluster):
 
 def test_model_0_of_two_parts_and_shards_survive_lost_disks(cluster, tmp_path):
     options = ("--create-task", "durable", "--layout", write_sliced_layout(tmp_path, 40), "--reason", "test")
-    status = cluster.run_cli("governance", "propose", *options, home="member-00")
+    status = cluster.run_cli(
+        "governance", "propose", *options, *list_privacy_options(cluster), home="member-00"
+    )
     aggregators = cluster.list_names("aggregator")
     # At least three of the four have the model, so one of these two still has it.
     cluster.wipe(*aggregators[:2])

@@ -8,6 +8,7 @@ import pytest
 
 from fedvault.errors import UnavailableError
 from fedvault.local_cluster import resources
+from fedvault.local_cluster.bench.topology import override_privacy
 from fedvault.local_cluster.creation import create_cluster, create_default_settings
 from fedvault.local_cluster.synthetic import load_layout
 from fedvault.services.aggregator import slice_store
@@ -16,7 +17,9 @@ from fedvault.services.aggregator import slice_store
 @pytest.fixture(scope="module")
 def genesis(tmp_path_factory):
     directory = tmp_path_factory.mktemp("demo") / "cluster"
-    value = create_cluster(directory, create_default_settings(40), *load_layout(), 20000)
+    value = create_cluster(
+        directory, override_privacy(create_default_settings(40), "plaintext"), *load_layout(), 20000
+    )
     shutil.rmtree(directory)
     return value
 

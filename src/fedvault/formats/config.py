@@ -46,7 +46,7 @@ ROUND_KEYS_BYTES = 32 * ROUND_KEY_COUNT
 DEFAULT_LINK_MBIT = 1000
 MAX_AGGREGATOR_MACHINES = 16
 # The privacy of a new consortium or task whose settings name none.
-DEFAULT_PRIVACY: Privacy = "plaintext"
+DEFAULT_PRIVACY: Privacy = "masked"
 
 
 class Document(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -13,7 +13,12 @@ from fedvault.formats.genesis import GenesisFile
 from fedvault.founding import ceremony
 from fedvault.founding.settings import convert_settings
 from fedvault.home.directory import Home, write_json_file
-from fedvault.home.identity import create_auditor_home, create_member_home, read_public_file
+from fedvault.home.identity import (
+    create_auditor_home,
+    create_inspector_home,
+    create_member_home,
+    read_public_file,
+)
 from fedvault.ledger.config_rules import check_config
 from fedvault.remote.keyring import Keyring
 from fedvault.services.validator import vote_log
@@ -29,10 +34,13 @@ def create_home(directory, name):
     return create_member_home(directory, name, name, addresses[0], addresses[1], addresses[2:])
 
 
-def propose_genesis(directory, **settings):
+def propose_genesis(directory, privacy="masked", **settings):
     organizations = [create_home(directory / name, name) for name in NAMES]
     organizations.append(create_auditor_home(directory / "audit", "audit"))
-    converted = convert_settings({"members": [{"name": name} for name in NAMES], **settings})
+    if privacy == "masked":
+        organizations.append(create_inspector_home(directory / "notary", "notary", "notary.example:7400"))
+    table = {"members": [{"name": name} for name in NAMES], "aggregation": {"privacy": privacy}}
+    converted = convert_settings(table | settings)
     spec, model = create_spec(SMALL_MODEL)
     draft = ceremony.assemble_draft(organizations, converted, spec, model)
     homes = {item.name: Home(directory / item.name) for item in organizations}
@@ -56,8 +64,9 @@ def replace_first_member(genesis, **changes):
 
 
 @pytest.mark.parametrize("update_readers", ["auditors", "members"])
-def test_only_readers_open_the_group_keys(tmp_path, update_readers):
-    founding = propose_genesis(tmp_path, update_readers=update_readers)
+@pytest.mark.parametrize(("privacy", "aggregators"), [("masked", NAMES), ("plaintext", NAMES[:3])])
+def test_only_readers_open_the_group_keys(tmp_path, update_readers, privacy, aggregators):
+    founding = propose_genesis(tmp_path, privacy, update_readers=update_readers)
     genesis_file, readers = ceremony.merge_approvals(founding.genesis, founding.approvals), set()
     for name, home in founding.homes.items():
         ceremony.install_genesis(
@@ -67,7 +76,7 @@ def test_only_readers_open_the_group_keys(tmp_path, update_readers):
             for group in ("updates", "models"):
                 if Keyring(home, path.stem).unwrap_secret(founding.genesis.config.get_group_key(group)):
                     readers.add((group, name, path.stem))
-    common = {("audit", "decryption"), *((name, "aggregator-decryption") for name in NAMES[:3])}
+    common = {("audit", "decryption"), *((name, "aggregator-decryption") for name in aggregators)}
     members = {(name, "decryption") for name in NAMES}
     expected = {("models", *reader) for reader in common | members}
     expected |= {
@@ -174,10 +183,10 @@ def test_installation_never_creates_a_second_vote_log(founding, tmp_path):
         ceremony.merge_approvals(founding.genesis, founding.approvals),
         founding.homes["west"],
     )
-    ceremony.install_genesis(genesis_file, home, None, tmp_path / "first")
+    ceremony.install_genesis(genesis_file, home, founding.model, tmp_path / "first")
     assert any((tmp_path / "first").iterdir())
     with pytest.raises(InvalidInputError, match="once"):
-        ceremony.install_genesis(genesis_file, home, None, tmp_path / "second")
+        ceremony.install_genesis(genesis_file, home, founding.model, tmp_path / "second")
     assert not (tmp_path / "second").exists()
 
 
@@ -186,9 +195,9 @@ def test_installation_in_a_home_that_has_lost_its_genesis_creates_no_vote_log(fo
         ceremony.merge_approvals(founding.genesis, founding.approvals),
         founding.homes["west"],
     )
-    ceremony.install_genesis(genesis_file, home, None, tmp_path / "first")
+    ceremony.install_genesis(genesis_file, home, founding.model, tmp_path / "first")
     (home.directory / "genesis.json").unlink()
-    ceremony.install_genesis(genesis_file, home, None, tmp_path / "second")
+    ceremony.install_genesis(genesis_file, home, founding.model, tmp_path / "second")
     assert not (tmp_path / "second" / "votes.log").exists()
 
 
@@ -202,8 +211,8 @@ def test_installation_can_be_repeated_after_a_full_disk(founding, tmp_path, monk
     )
     with monkeypatch.context() as patch, pytest.raises(DurabilityError, match="No space"):
         patch.setattr(vote_log, "write_file", fail_write)
-        ceremony.install_genesis(genesis_file, home, None, tmp_path / "data")
-    ceremony.install_genesis(genesis_file, home, None, tmp_path / "data")
+        ceremony.install_genesis(genesis_file, home, founding.model, tmp_path / "data")
+    ceremony.install_genesis(genesis_file, home, founding.model, tmp_path / "data")
     assert vote_log.VoteLog(tmp_path / "data").read_entries() == []
 
 
@@ -267,8 +276,8 @@ def test_installation_can_be_repeated_after_it_refuses_another_validators_direct
     genesis_file = ceremony.merge_approvals(founding.genesis, founding.approvals)
     ceremony.install_genesis(genesis_file, founding.homes["north"], founding.model, tmp_path / "first")
     with pytest.raises(InvalidInputError):
-        ceremony.install_genesis(genesis_file, founding.homes["west"], None, tmp_path / "first")
-    ceremony.install_genesis(genesis_file, founding.homes["west"], None, tmp_path / "second")
+        ceremony.install_genesis(genesis_file, founding.homes["west"], founding.model, tmp_path / "first")
+    ceremony.install_genesis(genesis_file, founding.homes["west"], founding.model, tmp_path / "second")
     assert (tmp_path / "second" / "votes.log").exists()
 
 

@@ -8,6 +8,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.founding.planning import choose_aggregators, choose_storage, compute_tolerances
 from fedvault.founding.settings import StorageSettings
 from fedvault.ledger.placement import select_nodes
+from fedvault.local_cluster.bench.topology import override_privacy
 from fedvault.local_cluster.creation import create_default_settings
 from tests.support.consortium import create_genesis, create_member
 
@@ -56,7 +57,8 @@ def test_too_few_nodes():
 @pytest.mark.parametrize(("regions", "expected"), [("aaaaaabcde", [0, 6, 7, 8, 9]), ("aaaaaab", [0, 6, 1])])
 def test_aggregators_are_in_different_regions(regions, expected):
     candidates = {f"member-{index:02}": region for index, region in enumerate(regions)}
-    names = choose_aggregators(create_default_settings(len(regions)), candidates)
+    settings = override_privacy(create_default_settings(len(regions)), "plaintext")
+    names = choose_aggregators(settings, candidates)
     assert names == tuple(f"member-{index:02}" for index in expected)
 
 

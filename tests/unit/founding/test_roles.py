@@ -29,7 +29,7 @@ def test_thresholds_follow_the_validators_and_the_trainers(tmp_path):
     config = found_cluster(tmp_path, create_settings(*trainers, {"name": "notary", "roles": ["validator"]}))
     assert (len(config.validators), config.governance_threshold) == (5, 4)
     assert (config.total_weight, config.rounds.min_updates) == (10, 7)
-    assert config.aggregators == ("member-0", "member-1", "member-2")
+    assert config.aggregators == ("member-0", "member-1", "member-2", "member-3")
 
 
 def test_member_has_only_the_keys_and_ports_of_its_roles(tmp_path):
@@ -40,7 +40,7 @@ def test_member_has_only_the_keys_and_ports_of_its_roles(tmp_path):
     assert key_names == {"admin", "submit", "client", "decryption"}
     processes = cluster.read_processes()
     assert len(processes) == count_ports(settings)
-    expected = ["neutral-aggregator", *(f"archive-storage-{index}" for index in range(4))]
+    expected = ["neutral-aggregator", *(f"archive-storage-{index}" for index in range(4)), "inspector-0"]
     assert [item.name for item in processes if not item.member.startswith("member")] == expected
 
 

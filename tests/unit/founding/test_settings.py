@@ -11,6 +11,7 @@ from tests.cluster.harness import SMALL_MODEL, run_cli
 
 MEMBERS = "".join(f'[[members]]\nname = "{name}"\n' for name in ("north", "east", "south", "west"))
 LIGHT_MEMBERS = MEMBERS.replace('"\n[[', '"\nweight = 1\n[[')
+PLAINTEXT = 'aggregation.privacy = "plaintext"\n'
 COMPLETE = """
 name = "fulmar"
 update_readers = "members"
@@ -20,6 +21,7 @@ close_early = false
 grace_seconds = 0
 min_updates = 2
 [aggregation]
+privacy = "plaintext"
 rule = "trimmed_mean"
 aggregators = ["west", "north"]
 threshold = 2
@@ -39,11 +41,18 @@ def create_genesis(tmp_path, text, encoding="utf-8"):
     return create_cluster(tmp_path / "cluster", settings, *create_spec(SMALL_MODEL), 20000)
 
 
-def test_defaults(tmp_path):
-    config = create_genesis(tmp_path, MEMBERS).config
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("", ("masked", ("north", "east", "south", "west"), 3, ["inspector-0"])),
+        (PLAINTEXT, ("plaintext", ("north", "east", "south"), 2, [])),
+    ],
+)
+def test_defaults(tmp_path, text, expected):
+    config = create_genesis(tmp_path, text + MEMBERS).config
     assert (config.rule, config.update_readers) == ("scaled_clipped_mean", "auditors")
-    assert (config.aggregators, config.aggregator_threshold) == (("north", "east", "south"), 2)
-    rounds = config.rounds
+    rounds, inspectors = config.rounds, list(config.active_inspectors)
+    assert (rounds.privacy, config.aggregators, config.aggregator_threshold, inspectors) == expected
     assert (rounds.deadline_seconds, rounds.close_early, rounds.grace_seconds, rounds.min_updates) == (
         600,
         True,
@@ -99,7 +108,8 @@ def test_each_aggregator_machine_is_a_process_with_the_aggregator_key(tmp_path):
     config = create_genesis(tmp_path, text).config
     assert config.link_rates == {"north": 1000, "east": 1000, "south": 1000, "west": 200}
     processes = ClusterDirectory(tmp_path / "cluster").select_processes()
-    assert len({process.address for process in processes}) == len(processes) == 4 * 6 + 2
+    assert len({process.address for process in processes}) == len(processes) == 4 * 6 + 3
+    assert processes.pop().name == "inspector-0"
     assert [(process.name, process.key_name, process.machine_index) for process in processes[-3:]] == [
         ("west-aggregator", "aggregator", 0),
         ("west-aggregator-1", "aggregator", 1),
@@ -128,7 +138,7 @@ def test_each_aggregator_machine_is_a_process_with_the_aggregator_key(tmp_path):
         ("[rounds]\ndeadline_seconds = nan\n" + MEMBERS, ["rounds.deadline_seconds"]),
         ("[rounds]\nmin_updates = 5\n" + MEMBERS, ["rounds.min_updates", "1 to 4"]),
         ('[aggregation]\nrule = "median"\n' + MEMBERS, ["aggregation.rule", "clipped_mean, mean"]),
-        ("[aggregation]\nthreshold = 1\n" + MEMBERS, ["aggregation.threshold", "2 to 3"]),
+        ("[aggregation]\nthreshold = 1\n" + MEMBERS, ["aggregation.threshold", "3 to 4"]),
         ('[aggregation]\naggregators = ["nord"]\n' + MEMBERS, ["aggregation.aggregators", "nord"]),
         (
             '[aggregation]\naggregators = "all"\n' + MEMBERS,
@@ -152,7 +162,10 @@ def test_each_aggregator_machine_is_a_process_with_the_aggregator_key(tmp_path):
         (MEMBERS + "weight = 0\n", ["members[3].weight", ">= 1"]),
         (MEMBERS + "weight = 5\n", ["members.weight is missing for north, east, south"]),
         (LIGHT_MEMBERS + "weight = 7815\n", ["the update of west", "accept_exposed_updates"]),
-        ("[rounds]\nmin_updates = 2\n" + LIGHT_MEMBERS + "weight = 7815\n", ["the update of west from"]),
+        (
+            PLAINTEXT + "[rounds]\nmin_updates = 2\n" + LIGHT_MEMBERS + "weight = 7815\n",
+            ["the update of west from"],
+        ),
         (MEMBERS + "wieght = 2\n", ["members[3].wieght", "did you mean weight"]),
         (MEMBERS + 'region = "Region-A"\n', ["Region-A", "region-a"]),
         (MEMBERS + 'region = ""\n', ["region of west"]),
@@ -226,7 +239,7 @@ def test_found_member_strips_its_region_or_refuses_it_before_it_creates_keys(tmp
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
-        ("[rounds]\nmin_updates = 2\n" + MEMBERS, ["north", "east", "south", "west"]),
+        (PLAINTEXT + "[rounds]\nmin_updates = 2\n" + MEMBERS, ["north", "east", "south", "west"]),
         ("[aggregation]\naccept_exposed_updates = true\n" + LIGHT_MEMBERS + "weight = 7815\n", ["west"]),
     ],
 )
