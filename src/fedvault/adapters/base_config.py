@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from fedvault.adapters.config import read_config
-from fedvault.adapters.reader import prefix_errors
+from fedvault.adapters.messages import prefix_errors
 
 BaseConfig = dict[str, Any]
 

@@ -6,12 +6,12 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
 from fedvault.adapters.base_config import BaseConfig
-from fedvault.adapters.reader import prefix_errors
+from fedvault.adapters.checkpoints import CHECKPOINT_FILE, INDEX_FILE, read_weight_map
+from fedvault.adapters.messages import prefix_errors
 from fedvault.adapters.sources import read_header
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Tag, compute_digest
@@ -19,15 +19,9 @@ from fedvault.formats.spec import AdapterSpec
 
 # Fields of the spec's adapter_config, because a new field of AdapterSpec would change version 1 digests.
 DIGEST_FIELD, CONFIG_FIELD = "base_model_digest", "base_model_config"
-_WEIGHTS_FILE = "model.safetensors"
-_INDEX_FILE = "model.safetensors.index.json"
 _WEIGHT_SUFFIXES = (".safetensors", ".bin", ".pt", ".pth", ".ckpt", ".gguf", ".h5", ".msgpack", ".onnx")
 _READ_BYTES = 16 << 20
 _MAX_THREAD_COUNT = 8
-
-
-class _Index(msgspec.Struct):
-    weight_map: dict[str, str]
 
 
 @dataclass(frozen=True)
@@ -51,7 +45,7 @@ class CheckpointTensor:
 
 def find_cached_checkpoint(name: str, revision: str | None) -> Path | None:
     """Return the directory of a hub model's safetensors files in the Hugging Face cache."""
-    for file_name in (_WEIGHTS_FILE, _INDEX_FILE):
+    for file_name in (CHECKPOINT_FILE, INDEX_FILE):
         # ValueError means that `name` is not a repository id.
         with suppress(ImportError, ValueError):
             from huggingface_hub import try_to_load_from_cache
@@ -66,7 +60,7 @@ def find_checkpoint(name: str | os.PathLike[str], revision: str | None = None) -
     if not os.fspath(name):
         return None
     directory = Path(name).expanduser()
-    if any(os.path.isfile(directory / file_name) for file_name in (_WEIGHTS_FILE, _INDEX_FILE)):
+    if any(os.path.isfile(directory / file_name) for file_name in (CHECKPOINT_FILE, INDEX_FILE)):
         return directory
     return find_cached_checkpoint(os.fspath(name), revision)
 
@@ -98,7 +92,7 @@ def describe_missing_checkpoint(name: object) -> str:
         with suppress(OSError, ValueError):
             snapshots = Path(HF_HUB_CACHE, f"models--{str(name).replace('/', '--')}", "snapshots")
             directories = sorted(snapshots.iterdir())
-    description = f"{subject} has no {_WEIGHTS_FILE} or {_INDEX_FILE} {location}"
+    description = f"{subject} has no {CHECKPOINT_FILE} or {INDEX_FILE} {location}"
     paths = _list_weight_files(directories)
     if usable := next((path.parent for path in paths if find_checkpoint(path.parent)), None):
         return f"{description}, but another revision or subfolder is in {usable}"
@@ -112,14 +106,9 @@ def describe_missing_checkpoint(name: object) -> str:
 
 def _list_files(directory: Path) -> list[Path]:
     """Transformers also prefers the single file."""
-    if (directory / _WEIGHTS_FILE).is_file():
-        return [directory / _WEIGHTS_FILE]
-    with prefix_errors(directory / _INDEX_FILE):
-        try:
-            index = msgspec.json.decode((directory / _INDEX_FILE).read_bytes(), type=_Index)
-        except (ValueError, RecursionError) as error:
-            raise InvalidInputError(f"invalid index: {error}") from error
-    return [directory / name for name in sorted(set(index.weight_map.values()))]
+    if (directory / CHECKPOINT_FILE).is_file():
+        return [directory / CHECKPOINT_FILE]
+    return [directory / name for name in sorted(set(read_weight_map(directory).values()))]
 
 
 def index_checkpoint(directory: Path) -> dict[str, CheckpointTensor]:
@@ -128,7 +117,7 @@ def index_checkpoint(directory: Path) -> dict[str, CheckpointTensor]:
     for path in _list_files(directory):
         with prefix_errors(path), path.open("rb") as file:
             file_size = os.fstat(file.fileno()).st_size
-            entries, data_offset = read_header(file.fileno(), file_size)
+            entries, _, data_offset = read_header(file.fileno(), file_size)
             for name, entry in entries.items():
                 start, end = (data_offset + offset for offset in entry.data_offsets)
                 if end > file_size:

@@ -11,6 +11,7 @@ import msgspec
 
 from fedvault.adapters.names import EXPERT_HINT, has_expert_tensor
 from fedvault.errors import InvalidInputError
+from fedvault.formats.model_formats import FORMAT_FIELD, check_no_code
 from fedvault.formats.spec import AdapterSpec
 
 MAX_CONFIG_BYTES = 1 << 20
@@ -54,6 +55,7 @@ _IGNORED_FIELDS = frozenset(
         *("eva_config", "loftq_config", "corda_config", "lora_ga_config", "astra_config"),
         # A local path or a hub id does not identify the base weights, and PEFT does not save their digest.
         *("base_model_name_or_path", "revision", "base_model_digest", "base_model_config"),
+        *(FORMAT_FIELD, "vera_dropout", "module_dropout", "rank_dropout", "dropout"),
     }
 )
 
@@ -87,7 +89,7 @@ _logger = logging.getLogger(__name__)
 def read_config(path: Path) -> dict[str, Any]:
     """Return the JSON object in `path`; raise InvalidInputError if there is none."""
     if not path.is_file():
-        raise InvalidInputError("the file is missing; expected the file that PEFT's save_pretrained writes")
+        raise InvalidInputError("the file is missing; expected the file that save_pretrained writes")
     if path.stat().st_size > MAX_CONFIG_BYTES:
         raise InvalidInputError(f"the file is larger than the limit of {MAX_CONFIG_BYTES} bytes")
     try:
@@ -108,7 +110,7 @@ def _get_compared_value(config: Mapping[str, Any], field: str, default: Any) -> 
     value = _normalize_unset(config.get(field, default))
     if field == "init_lora_weights" and (value or False) in _NEUTRAL_INITIALIZERS:
         return True
-    if field == "target_parameters" and isinstance(value, list):
+    if field in ("target_parameters", "feedforward_modules") and isinstance(value, list):
         return sorted(value, key=str)
     return value
 
@@ -139,11 +141,16 @@ def _check_pattern_order(actual: Any, expected: Any, spec: AdapterSpec) -> None:
 
 def check_initial_config(config: Mapping[str, Any]) -> None:
     """Raise InvalidInputError unless `config` can be that of model 0."""
-    if config.get("peft_type") != "LORA":
+    if not (isinstance(method := config.get("peft_type"), str) and re.fullmatch(r"[A-Z][A-Z\d_]*", method)):
         raise InvalidInputError(
-            f"field 'peft_type' is {json.dumps(config.get('peft_type'))}, expected \"LORA\""
+            f"field 'peft_type' is {json.dumps(method)}, expected a PEFT method, such as \"LORA\""
         )
-    for field in sorted(config.keys() & _FIELD_TYPES):
+    if FORMAT_FIELD in config:
+        raise InvalidInputError(f"field {FORMAT_FIELD!r} is reserved for the spec")
+    check_no_code(config)
+    if method not in ("LORA", "ADALORA"):
+        return
+    for field in sorted(config.keys() & _FIELD_TYPES) if method == "LORA" else ():
         try:
             msgspec.convert(config[field], _FIELD_TYPES[field])
         except msgspec.ValidationError as error:
@@ -168,7 +175,7 @@ def check_initial_config(config: Mapping[str, Any]) -> None:
 def check_initial_ranks(config: Mapping[str, Any], shapes: Mapping[str, tuple[int, ...]]) -> None:
     """Raise InvalidInputError if PEFT would create factors of another rank than model 0's tensors have."""
     # The factors of experts stack one pair for each expert.
-    if "r" not in config or config.get("target_parameters"):
+    if config["peft_type"] != "LORA" or "r" not in config or config.get("target_parameters"):
         return
     ranks = sorted({config["r"], *(config.get("rank_pattern") or {}).values()})
     for name, shape in shapes.items():

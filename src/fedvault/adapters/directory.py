@@ -14,6 +14,11 @@ def _has_weights(directory: Path) -> bool:
     return (directory / WEIGHTS_FILE).is_file() or (directory / _PICKLE_FILE).is_file()
 
 
+def is_adapter_path(path: Path) -> bool:
+    """Return whether `path` is a directory with a PEFT adapter's weights, or one of that adapter's files."""
+    return path.name in (CONFIG_FILE, WEIGHTS_FILE, _PICKLE_FILE) or _has_weights(path)
+
+
 def _find_only_candidate(path: Path) -> Path:
     # A hidden directory can be the temporary output of a process that was killed.
     children = (child for child in list_entries(path) if not child.name.startswith("."))

@@ -1,11 +1,15 @@
 """The canonical payload: a safetensors file with sorted names, one dtype and no metadata."""
 
 import math
-from typing import Any, TypeAlias
+import os
+import weakref
+from pathlib import Path
+from typing import Any, Protocol, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedvault.errors import InvalidInputError
 from fedvault.formats.blobs import PayloadShape
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.spec import (
@@ -20,14 +24,14 @@ Array: TypeAlias = NDArray[Any]
 
 
 def get_dtype(name: str) -> np.dtype[Any]:
-    """Return the little-endian dtype for a key of SAFETENSORS_DTYPES."""
+    """Return the little-endian dtype for a key of FILE_DTYPES."""
     if name == "bfloat16":
         # This import takes over 0.5 s, so only bfloat16 data pays for it.
         import ml_dtypes
 
         dtype: np.dtype[Any] = np.dtype(ml_dtypes.bfloat16)
         return dtype
-    return np.dtype({"float16": "<f2", "float32": "<f4", "float64": "<f8"}[name])
+    return np.dtype(name).newbyteorder("<")
 
 
 def allocate_buffer(length: int) -> memoryview:
@@ -37,24 +41,63 @@ def allocate_buffer(length: int) -> memoryview:
     return buffer[start : start + length].data
 
 
+class PayloadBytes(Protocol):
+    """A payload that is read in ranges: a buffer, a PayloadFile or a PayloadReader."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, offsets: slice, /) -> Buffer: ...
+
+
+class PayloadFile:
+    """A file that any thread reads in ranges. It stays open as long as this object exists."""
+
+    def __init__(self, path: Path) -> None:
+        # Without O_NONBLOCK, opening a FIFO would wait for its writer.
+        self.descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+        weakref.finalize(self, os.close, self.descriptor)
+        self._status = os.fstat(self.descriptor)
+
+    def __len__(self) -> int:
+        return self._status.st_size
+
+    def __getitem__(self, offsets: slice, /) -> memoryview:
+        start, stop, _ = offsets.indices(len(self))
+        self.read_into(start, output := allocate_buffer(max(stop - start, 0)))
+        return output
+
+    def read_into(self, offset: int, output: memoryview) -> None:
+        """Fill `output`; raise InvalidInputError if the file has changed since it was opened."""
+        while output:
+            if (count := os.preadv(self.descriptor, [output], offset)) == 0:
+                raise InvalidInputError("the file was truncated while it was read")
+            output, offset = output[count:], offset + count
+        status = os.fstat(self.descriptor)
+        if (status.st_size, status.st_mtime_ns) != (self._status.st_size, self._status.st_mtime_ns):
+            raise InvalidInputError("the file changed while it was read. Wait until saving has finished")
+
+
 class PayloadLayout:
-    """The header and tensor offsets that every payload of `spec` has. Models use `dtype="float32"`."""
+    """The header and tensor offsets that every payload of `spec` has. Models use `dtype="float32"`.
+
+    `ranges` has each tensor's name and shape, and the start and end of its elements.
+    """
 
     def __init__(self, spec: AdapterSpec, dtype: str | None = None) -> None:
         dtype = dtype or spec.dtype
         self.dtype = get_dtype(dtype)
-        self._tensors: list[tuple[str, tuple[int, ...], int, int]] = []
+        self.ranges: list[tuple[str, tuple[int, ...], int, int]] = []
         start = 0
         for tensor in spec.tensors:
             end = start + math.prod(tensor.shape)
-            self._tensors.append((tensor.name, tensor.shape, start, end))
+            self.ranges.append((tensor.name, tensor.shape, start, end))
             start = end
         self.header = build_payload_header(spec, dtype)
         self.element_count = start
         self.shape = PayloadShape(len(self.header), start, ELEMENT_BYTES[SAFETENSORS_DTYPES[dtype]])
         self.length = self.shape.length
 
-    def matches(self, buffer: Buffer) -> bool:
+    def matches(self, buffer: PayloadBytes) -> bool:
         """Return whether `buffer` has exactly this layout's length and header."""
         return len(buffer) == self.length and bytes(buffer[: len(self.header)]) == self.header
 
@@ -71,4 +114,4 @@ class PayloadLayout:
     def get_tensors(self, buffer: Buffer) -> dict[str, Array]:
         """Return a view of each tensor of the payload in `buffer`."""
         elements = self.get_elements(buffer)
-        return {name: elements[start:end].reshape(shape) for name, shape, start, end in self._tensors}
+        return {name: elements[start:end].reshape(shape) for name, shape, start, end in self.ranges}

@@ -4,11 +4,17 @@ import mmap
 from pathlib import Path
 
 from fedvault.adapters.directory import WEIGHTS_FILE, find_adapter_directory
+from fedvault.adapters.messages import prefix_errors
 from fedvault.adapters.payload import PayloadLayout
-from fedvault.adapters.reader import prefix_errors
 from fedvault.adapters.sources import open_tensor_file
 from fedvault.errors import InvalidInputError
-from fedvault.formats.spec import HEADER_LENGTH_BYTES, AdapterSpec, TensorSpec, build_masked_header
+from fedvault.formats.spec import (
+    HEADER_LENGTH_BYTES,
+    SAFETENSORS_DTYPES,
+    AdapterSpec,
+    TensorSpec,
+    build_masked_header,
+)
 from fedvault.shards.fingerprints import compute_fingerprint
 
 
@@ -32,9 +38,11 @@ def compute_file_fingerprint(path: Path) -> bytes:
             raise InvalidInputError("not a regular file")
         if path.is_file() and path.stat().st_size and _is_masked_payload(payload := _map_file(path)):
             return compute_fingerprint(payload)
-        with open_tensor_file(path) as sources:
-            tensors = tuple(TensorSpec(name, sources[name].shape) for name in sorted(sources))
-            dtype = next((source.dtype.name for source in sources.values()), None)
+        sources, _ = open_tensor_file(path)
+        tensors = tuple(TensorSpec(name, sources[name].shape) for name in sorted(sources))
+        dtype = next(
+            (item.dtype.name for item in sources.values() if item.dtype.name in SAFETENSORS_DTYPES), None
+        )
         payload = _map_file(path)
         if not PayloadLayout(AdapterSpec("float32", tensors, ""), dtype).matches(payload):
             raise InvalidInputError(

@@ -13,9 +13,10 @@ from safetensors.torch import load_file
 from fedvault.adapters.base_weights import check_base_model
 from fedvault.adapters.config import check_config
 from fedvault.adapters.directory import WEIGHTS_FILE
+from fedvault.adapters.messages import prefix_errors
 from fedvault.adapters.names import normalize_name, normalize_names
 from fedvault.adapters.payload import Array
-from fedvault.adapters.reader import build_payload, prefix_errors
+from fedvault.adapters.reader import build_payload
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec, Dtype
 

@@ -1,31 +1,31 @@
 """Tensors as a member supplies them: ranges of a safetensors file, numpy arrays or torch tensors.
 
 The safetensors library cannot read into a given buffer, so this module parses the header itself. It applies
-the library's validation rules and reads each tensor directly into the payload.
+the library's validation rules and reads any range of a tensor directly into its target.
 """
 
 import math
 import os
 import sys
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 import numpy as np
 
-from fedvault.adapters.payload import Array, get_dtype
+from fedvault.adapters.payload import Array, PayloadFile, get_dtype
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Unsigned
+from fedvault.formats.model_formats import FILE_DTYPES, MAX_DIMENSIONS
 from fedvault.formats.spec import HEADER_LENGTH_BYTES, SAFETENSORS_DTYPES
 
 MAX_HEADER_BYTES = 16 << 20
-MAX_DIMENSIONS = 8
+BLOCK_ELEMENTS = 2**20
 
 _GIT_LFS_PREFIX = b"version https://git-lfs"
-_DTYPE_NAMES_BY_CODE = {code: name for name, code in SAFETENSORS_DTYPES.items()}
+_DTYPE_NAMES_BY_CODE = {code: name for name, (code, _) in FILE_DTYPES.items()}
 
 
 class TensorSource(Protocol):
@@ -35,31 +35,44 @@ class TensorSource(Protocol):
     @property
     def dtype(self) -> np.dtype[Any]: ...
 
-    def copy_to(self, target: Array) -> None:
-        """Copy the values to `target`, a contiguous array of the same shape and dtype."""
+    @property
+    def location(self) -> object:
+        """The prefix of an error about the values."""
+
+    def read_elements(self, start: int, target: Array) -> None:
+        """Fill `target`, a flat array of the same dtype, with the row-major elements from `start` on."""
 
 
-def _create_dtype_error(key: str, dtype: object) -> InvalidInputError:
+def create_dtype_error(key: str, dtype: object) -> InvalidInputError:
     expected = ", ".join(SAFETENSORS_DTYPES)
     return InvalidInputError(f"tensor {key} has dtype {dtype}, expected one of {expected}")
+
+
+def iterate_blocks(source: TensorSource) -> Iterator[Array]:
+    """Yield the flat elements of `source` in new arrays of at most BLOCK_ELEMENTS."""
+    count = math.prod(source.shape)
+    for start in range(0, count, BLOCK_ELEMENTS):
+        source.read_elements(start, block := np.empty(min(count - start, BLOCK_ELEMENTS), source.dtype))
+        yield block
+
+
+def are_sources_equal(left: TensorSource, right: TensorSource) -> bool:
+    """Compare the shapes and values, in any dtypes."""
+    return left.shape == right.shape and all(
+        np.array_equal(*blocks) for blocks in zip(iterate_blocks(left), iterate_blocks(right), strict=True)
+    )
 
 
 @dataclass(slots=True)
 class _FileTensor:
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
-    descriptor: int
+    location: Path
+    file: PayloadFile
     offset: int
 
-    def copy_to(self, target: Array) -> None:
-        remaining = target.reshape(-1).view(np.uint8).data
-        offset = self.offset
-        while remaining:
-            count = os.preadv(self.descriptor, [remaining], offset)
-            if count == 0:
-                raise InvalidInputError("the file was truncated while it was read")
-            remaining = remaining[count:]
-            offset += count
+    def read_elements(self, start: int, target: Array) -> None:
+        self.file.read_into(self.offset + start * self.dtype.itemsize, target.view(np.uint8).data)
 
 
 class HeaderEntry(msgspec.Struct):
@@ -68,8 +81,15 @@ class HeaderEntry(msgspec.Struct):
     data_offsets: tuple[Unsigned, Unsigned]
 
 
-def read_header(descriptor: int, file_size: int) -> tuple[dict[str, HeaderEntry], int]:
-    """Return the header's tensor entries and the file offset of the tensor data."""
+class Header(NamedTuple):
+    """A safetensors header, and the file offset of the tensor data."""
+
+    entries: dict[str, HeaderEntry]
+    metadata: dict[str, Any]
+    data_offset: int
+
+
+def read_header(descriptor: int, file_size: int) -> Header:
     prefix = os.pread(descriptor, len(_GIT_LFS_PREFIX), 0)
     if prefix == _GIT_LFS_PREFIX:
         raise InvalidInputError("this is a Git LFS pointer, expected a safetensors file. Run `git lfs pull`")
@@ -91,20 +111,23 @@ def read_header(descriptor: int, file_size: int) -> tuple[dict[str, HeaderEntry]
     try:
         text = os.pread(descriptor, header_length, HEADER_LENGTH_BYTES)
         fields = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
-        fields.pop("__metadata__", None)
+        metadata = msgspec.json.decode(fields.pop("__metadata__", b"null"))
         decoder = msgspec.json.Decoder(HeaderEntry)
-        return {key: decoder.decode(value) for key, value in fields.items()}, data_offset
+        entries = {key: decoder.decode(value) for key, value in fields.items()}
+        return Header(entries, metadata if isinstance(metadata, dict) else {}, data_offset)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"invalid safetensors header: {error}") from error
 
 
-def _index_file(descriptor: int, file_size: int) -> dict[str, TensorSource]:
-    entries, data_offset = read_header(descriptor, file_size)
+def open_tensor_file(path: Path) -> tuple[dict[str, TensorSource], dict[str, Any]]:
+    """Return a safetensors file's tensors and metadata; raise InvalidInputError if it is invalid."""
+    file_size = len(file := PayloadFile(path))
+    entries, metadata, data_offset = read_header(file.descriptor, file_size)
     tensors: dict[str, TensorSource] = {}
     start = 0
     for key, entry in sorted(entries.items(), key=lambda item: item[1].data_offsets):
         if entry.dtype not in _DTYPE_NAMES_BY_CODE:
-            raise _create_dtype_error(key, entry.dtype)
+            raise create_dtype_error(key, entry.dtype)
         dtype = get_dtype(_DTYPE_NAMES_BY_CODE[entry.dtype])
         if len(entry.shape) > MAX_DIMENSIONS:
             raise InvalidInputError(
@@ -116,25 +139,14 @@ def _index_file(descriptor: int, file_size: int) -> dict[str, TensorSource]:
                 f"invalid safetensors header: tensor {key} has data_offsets {list(entry.data_offsets)}, "
                 f"expected {[start, end]}"
             )
-        tensors[key] = _FileTensor(entry.shape, dtype, descriptor, data_offset + start)
+        tensors[key] = _FileTensor(entry.shape, dtype, path, file, data_offset + start)
         start = end
     if file_size != data_offset + start:
         problem = "is truncated" if file_size < data_offset + start else "has trailing data"
         raise InvalidInputError(
             f"the file {problem}: it has {file_size} bytes, expected {data_offset + start}"
         )
-    return tensors
-
-
-@contextmanager
-def open_tensor_file(path: Path) -> Iterator[dict[str, TensorSource]]:
-    """Yield a safetensors file's tensors; raise InvalidInputError if it is invalid or changes meanwhile."""
-    with path.open("rb", buffering=0) as file:
-        before = os.fstat(file.fileno())
-        yield _index_file(file.fileno(), before.st_size)
-        after = os.fstat(file.fileno())
-        if (after.st_size, after.st_mtime_ns) != (before.st_size, before.st_mtime_ns):
-            raise InvalidInputError("the file changed while it was read. Wait until saving has finished")
+    return tensors, metadata
 
 
 @dataclass(slots=True)
@@ -142,9 +154,25 @@ class _ArrayTensor:
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
     array: Array
+    location: str = "adapter"
 
-    def copy_to(self, target: Array) -> None:
-        target[...] = self.array
+    def read_elements(self, start: int, target: Array) -> None:
+        _copy_elements(self.array, start, target)
+
+
+def _copy_elements(array: Array, start: int, target: Array) -> None:
+    """Copy whole rows where possible: `reshape` would copy all of a strided array, and `flat` is slow."""
+    if array.ndim < 2 or array.flags.c_contiguous:
+        target[...] = array.reshape(-1)[start : start + len(target)]
+        return
+    while len(target):
+        row, column = divmod(start, array[0].size)
+        if column == 0 and (row_count := len(target) // array[0].size):
+            rows = array[row : row + row_count]
+            target[: (count := rows.size)].reshape(rows.shape)[...] = rows
+        else:
+            _copy_elements(array[row], column, target[: (count := min(array[0].size - column, len(target)))])
+        start, target = start + count, target[count:]
 
 
 def convert_tensor(key: str, value: Any) -> Array:
@@ -163,7 +191,7 @@ def convert_tensor(key: str, value: Any) -> Array:
         return np.asarray(value.numpy(force=True))
     except (TypeError, RuntimeError) as error:
         raise InvalidInputError(
-            f"tensor {key} cannot be read, expected a dense, gathered floating-point tensor: {error}"
+            f"tensor {key} cannot be read, expected a dense, gathered tensor: {error}"
         ) from error
 
 
@@ -175,7 +203,7 @@ def wrap_tensors(tensors: Mapping[str, Any]) -> dict[str, TensorSource]:
             raise InvalidInputError(f"the tensor name {key!r} has type {type(key).__name__}, expected str")
         array = convert_tensor(key, value)
         dtype = array.dtype if array.dtype.isnative else array.dtype.newbyteorder()
-        if dtype.name not in SAFETENSORS_DTYPES:
-            raise _create_dtype_error(key, dtype)
+        if dtype.name not in FILE_DTYPES:
+            raise create_dtype_error(key, dtype)
         sources[key] = _ArrayTensor(array.shape, dtype, array)
     return sources

@@ -1,17 +1,25 @@
-"""Output of a payload as a PEFT adapter directory."""
+"""Output of a payload as a PEFT adapter, a Transformers checkpoint or a safetensors file."""
 
 import errno
+import json
 import os
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from fedvault.adapters.base_model import replace_base_digest
+from fedvault.adapters.checkpoints import CHECKPOINT_FILE, INDEX_FILE, list_shards
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE
-from fedvault.adapters.reader import prefix_errors
+from fedvault.adapters.exports import iterate_weights_file
+from fedvault.adapters.messages import prefix_errors
+from fedvault.adapters.payload import PayloadBytes
 from fedvault.errors import DurabilityError, InvalidInputError, UnavailableError
 from fedvault.formats.encoding import Buffer
+from fedvault.formats.model_formats import ModelFormat, get_model_format, replace_model_format
 from fedvault.formats.spec import AdapterSpec
 from fedvault.runtime.files import (
+    create_directory,
     export_files,
     open_temporary_directory,
     stage_directory,
@@ -22,16 +30,34 @@ from fedvault.runtime.files import (
 CARD_FILE = "README.md"
 CARD_MARKER = b"<!-- Written by fedvault, and replaced together with the model. -->"
 
+# The parts of each file, in the order in which the files appear: configs, weights and card.
+Files = dict[str, Callable[[], Iterable[Buffer]]]
 
-def _encode_config(spec: AdapterSpec) -> bytes:
-    """Omit `base_model_digest`, because PEFT warns about an unknown field."""
-    return replace_base_digest(spec, None).adapter_config.encode()
+
+def _encode_config_files(spec: AdapterSpec) -> dict[str, bytes]:
+    """Return a saved model's JSON files, without fedvault's own fields, about which PEFT would warn."""
+    model_format = get_model_format(spec)
+    if model_format.kind == "peft":
+        text = replace_model_format(replace_base_digest(spec, None), ModelFormat()).adapter_config
+        return {CONFIG_FILE: text.encode()}
+    return {name: json.dumps(item, indent=2).encode() for name, item in model_format.configs.items()}
+
+
+def get_weights_name(spec: AdapterSpec) -> str:
+    return WEIGHTS_FILE if get_model_format(spec).kind == "peft" else CHECKPOINT_FILE
+
+
+def has_content(path: Path, parts: Iterable[Buffer]) -> bool:
+    """Return whether `path` is a file with exactly the bytes of `parts`."""
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return all(file.read(len(part)) == bytes(part) for part in parts) and not file.read(1)
 
 
 def has_saved_config(directory: Path, spec: AdapterSpec) -> bool:
-    """Return whether `directory` has the config file that `save_adapter` writes for `spec`."""
-    path = directory / CONFIG_FILE
-    return path.is_file() and path.read_bytes() == _encode_config(spec)
+    """Return whether `directory` has the config files that `save_adapter` writes for `spec`."""
+    return all(has_content(directory / name, [data]) for name, data in _encode_config_files(spec).items())
 
 
 def _is_written_card(path: Path) -> bool:
@@ -40,34 +66,40 @@ def _is_written_card(path: Path) -> bool:
     return False
 
 
-def _replace_adapter(directory: Path, files: dict[str, Buffer]) -> None:
-    """The weights never appear beside another adapter's config, nor a card beside another's weights."""
-    config_path, card_path = directory / CONFIG_FILE, directory / CARD_FILE
-    if config_path.is_file() and config_path.read_bytes() == files[CONFIG_FILE]:
-        del files[CONFIG_FILE]
+def _replace_model(directory: Path, files: Files, weights_name: str) -> None:
+    """The weights never appear beside another model's config, nor a card beside another's weights."""
+    card_path = directory / CARD_FILE
     has_earlier_card = _is_written_card(card_path)
-    if os.path.lexists(card_path) and not has_earlier_card:
-        files.pop(CARD_FILE, None)
     # Every new file is durable before an old one is removed, so a full disk loses nothing.
     with open_temporary_directory(directory / "adapter") as temporary:
-        for name, data in files.items():
-            write_file(temporary / name, data)
+        names = list[str]()
+        for name, parts in files.items():
+            if name == CARD_FILE:
+                is_kept = os.path.lexists(card_path) and not has_earlier_card
+            else:
+                is_kept = name != weights_name and has_content(directory / name, parts())
+            if not is_kept:
+                write_file(temporary / name, iter(parts()))
+                names.append(name)
         if has_earlier_card:
             card_path.unlink(missing_ok=True)
-        if CONFIG_FILE in files:
-            (directory / WEIGHTS_FILE).unlink(missing_ok=True)
-        for name in files:
+        if names[0] != weights_name:
+            (directory / weights_name).unlink(missing_ok=True)
+        if weights_name == CHECKPOINT_FILE:
+            for path in (directory / INDEX_FILE, *list_shards(directory)):
+                path.unlink(missing_ok=True)
+        for name in names:
             sync_directory(directory)
             (temporary / name).replace(directory / name)
     sync_directory(directory)
 
 
-def _create_adapter(directory: Path, files: dict[str, Buffer]) -> bool:
+def _create_model(directory: Path, files: Files) -> bool:
     """Return False if another process has created `directory` meanwhile."""
     try:
         with stage_directory(directory) as temporary:
-            for name, data in files.items():
-                write_file(temporary / name, data)
+            for name, parts in files.items():
+                write_file(temporary / name, iter(parts()))
     except OSError as error:
         if error.errno not in (errno.ENOTEMPTY, errno.EEXIST) or not directory.is_dir():
             raise
@@ -76,23 +108,32 @@ def _create_adapter(directory: Path, files: dict[str, Buffer]) -> bool:
 
 
 def save_adapter(
-    directory: str | os.PathLike[str], payload: Buffer, spec: AdapterSpec, card: str | None = None
+    output: str | os.PathLike[str],
+    payload: PayloadBytes,
+    spec: AdapterSpec,
+    card: str | None = None,
+    fingerprint: str | None = None,
 ) -> None:
-    """Write `payload` as an adapter that PeftModel.from_pretrained loads, whole or not at all.
+    """Write a model's `payload` for the library that wrote model 0, whole or not at all.
 
-    The weights file is the payload, and has its fingerprint. In an existing directory, an earlier adapter
-    and its `card` are replaced. Every other file is kept, including a README.md from another source.
+    `output` becomes a directory, or for a state dict one file if it ends in ".safetensors". In an existing
+    directory, an earlier model and its `card` are replaced. Every other file is kept, including a README.md
+    from another source. A weights file that is not the payload itself records `fingerprint`.
     Raises InvalidInputError if the path is not writable, and UnavailableError if an fsync fails.
     """
-    path = Path(directory)
-    files: dict[str, Buffer] = {CONFIG_FILE: _encode_config(spec), WEIGHTS_FILE: payload}
+    path, weights_name = Path(output), get_weights_name(spec)
+    files: Files = {name: partial(list, [data]) for name, data in _encode_config_files(spec).items()}
+    files[weights_name] = partial(iterate_weights_file, payload, spec, fingerprint)
     if card is not None:
-        files[CARD_FILE] = b"%s\n%s\n" % (card.encode(), CARD_MARKER)
+        files[CARD_FILE] = lambda: [b"%s\n%s\n" % (card.encode(), CARD_MARKER)]
     try:
         with prefix_errors(path), export_files():
-            if os.path.lexists(path) and not path.is_dir():
+            if get_model_format(spec).kind == "state_dict" and path.suffix == ".safetensors":
+                create_directory(path.parent)
+                write_file(path, iter(files[weights_name]()))
+            elif os.path.lexists(path) and not path.is_dir():
                 raise InvalidInputError("the path exists and is not a directory")
-            if path.is_dir() or not _create_adapter(path, files):
-                _replace_adapter(path, files)
+            elif path.is_dir() or not _create_model(path, files):
+                _replace_model(path, files, weights_name)
     except DurabilityError as error:
         raise UnavailableError(str(error)) from error

@@ -90,7 +90,7 @@ async def verify_saved_model(
     session: Session, directory: Path, round_number: int
 ) -> tuple[ModelSummary, Ancestry]:
     """Raise IntegrityError unless both adapter files in `directory` are those of the round's model."""
-    from fedvault.adapters.reader import prefix_errors
+    from fedvault.adapters.messages import prefix_errors
     from fedvault.adapters.writer import has_saved_config
 
     with prefix_errors(directory):

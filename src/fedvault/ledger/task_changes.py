@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import GROUP_KEY_VERSION, GROUPS, Config, GroupKey, TaskConfig, TaskParticipant
+from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.plans import merge_plan
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.spec import AdapterSpec
@@ -85,6 +86,8 @@ def create_task(config: Config, added: TaskConfig) -> Config:
             "expected a running task with a definition and participants, and no group key"
         )
     _check_spec(task.definition.spec)
+    if config.version > 3:
+        get_model_format(task.definition.spec)
     keys = tuple(GroupKey(group, 0, bytes(32), (), True, GROUP_KEY_VERSION, task.name) for group in GROUPS)
     config = config.add_task(replace(added, group_keys=keys)).for_task(task.name)
     return _add_participants(config, {}, task.participants)

@@ -13,11 +13,12 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
+from fedvault.adapters.messages import prefix_errors
 from fedvault.adapters.names import normalize_names
 from fedvault.adapters.payload import Array, PayloadLayout
-from fedvault.adapters.reader import check_header_length, prefix_errors
-from fedvault.adapters.sources import MAX_DIMENSIONS
+from fedvault.adapters.reader import check_header_length
 from fedvault.errors import InvalidInputError
+from fedvault.formats.model_formats import MAX_DIMENSIONS
 from fedvault.formats.spec import AdapterSpec, Dtype, TensorSpec
 from fedvault.runtime.files import read_text_file
 

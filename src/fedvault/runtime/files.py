@@ -183,7 +183,12 @@ def _resolve_link(link: Path) -> Path:
 
 
 def write_file(
-    path: Path, data: Buffer, *, mode: int = 0o666, overwrite: bool = True, is_private: bool = False
+    path: Path,
+    data: Buffer | Iterator[Buffer],
+    *,
+    mode: int = 0o666,
+    overwrite: bool = True,
+    is_private: bool = False,
 ) -> None:
     """Make `path` appear whole or not at all. Without `overwrite`, raise FileExistsError if it exists.
 
@@ -199,7 +204,7 @@ def write_file(
     with _open_temporary_file(path, mode) as (temporary, file):
         if not is_private:
             inherit_owner(file.fileno(), path)
-        file.write(data)
+        file.writelines(data if isinstance(data, Iterator) else [data])
         file.flush()
         sync_descriptor(file.fileno(), path)
         (os.replace if overwrite else os.link)(temporary, path)

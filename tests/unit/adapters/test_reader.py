@@ -13,8 +13,7 @@ from hypothesis import strategies as st
 from fedvault.adapters.config import check_config
 from fedvault.adapters.names import normalize_name
 from fedvault.adapters.payload import PayloadLayout, get_dtype
-from fedvault.adapters.reader import build_payload, create_spec
-from fedvault.adapters.sources import open_tensor_file
+from fedvault.adapters.reader import build_payload, create_spec, open_payload
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import SAFETENSORS_DTYPES, AdapterSpec, TensorSpec
 
@@ -218,8 +217,10 @@ def test_directory_variants(adapter, tmp_path):
 
 
 def test_file_modified_during_the_read_is_refused(adapter):
-    with pytest.raises(InvalidInputError, match="changed"), open_tensor_file(adapter / WEIGHTS_FILE):
-        os.utime(adapter / WEIGHTS_FILE, ns=(1, 1))
+    reader = open_payload(adapter, SPEC)
+    os.utime(adapter / WEIGHTS_FILE, ns=(1, 1))
+    with pytest.raises(InvalidInputError, match="changed"):
+        reader.elements[:1]
 
 
 @settings(max_examples=300)
@@ -256,7 +257,7 @@ def test_model_of_a_16_bit_spec_is_float32():
     )
 
 
-@pytest.mark.parametrize("name", ["diverged", "forty_byte_file", "partitioned_parameters", "whole_model"])
+@pytest.mark.parametrize("name", ["diverged", "forty_byte_file", "partitioned_parameters"])
 def test_bad_reference_defines_no_spec(name):
     with pytest.raises(InvalidInputError, match=name):
         create_spec(CORPUS / "llama_f32" / name)

@@ -59,8 +59,8 @@ def test_existing_file_is_not_replaced(tmp_path):
 
 @pytest.mark.parametrize("has_earlier_adapter", [False, True])
 def test_full_disk_changes_nothing(tmp_path, monkeypatch, has_earlier_adapter):
-    def write_small_file(path, data):
-        if len(data) > 5000:
+    def write_small_file(path, parts):
+        if len(data := b"".join(parts)) > 5000:
             raise OSError(errno.ENOSPC, "No space left on device")
         path.write_bytes(data)
 

@@ -1,0 +1,169 @@
+"""How the files of a task's model map to its payload, which is one flat vector for every kind of model.
+
+The format is a field of the spec's `adapter_config`, because a new field of AdapterSpec would change the
+digests of stored specs. A PEFT adapter whose tensors all enter the payload unchanged has no such field.
+"""
+
+import json
+import math
+from collections.abc import Iterator, Mapping
+from functools import lru_cache
+from typing import Annotated, Any, Literal, TypeAlias
+
+import msgspec
+from msgspec.structs import replace
+
+from fedvault.errors import InvalidInputError
+from fedvault.formats.encoding import Unsigned
+from fedvault.formats.spec import AdapterSpec, Dtype
+
+FORMAT_FIELD = "fedvault_format"
+MAX_CONSTANT_BYTES = 2**27
+MAX_DIMENSIONS = 8
+# Each stored alias is another copy on the disk of whoever saves a model.
+MAX_STORED_ALIASES = 8
+MAX_SCALE_EXPONENT = 64
+
+ModelKind: TypeAlias = Literal["peft", "transformers", "state_dict"]
+ConfigName: TypeAlias = Literal["config.json", "generation_config.json"]
+
+# The safetensors code and the element size of each dtype that a model's files can have.
+FILE_DTYPES = {
+    "float32": ("F32", 4),
+    "float16": ("F16", 2),
+    "bfloat16": ("BF16", 2),
+    "float64": ("F64", 8),
+    "bool": ("BOOL", 1),
+    **{f"int{bits}": (f"I{bits}", bits // 8) for bits in (8, 16, 32, 64)},
+    **{f"uint{bits}": (f"U{bits}", bits // 8) for bits in (8, 16, 32, 64)},
+}
+# With one of these, a loader imports a module, downloads a kernel or opens a file that the config names.
+_CODE_FIELDS = frozenset(
+    {
+        *("auto_map", "custom_pipelines", "custom_generate", "trust_remote_code", "quantization_config"),
+        *("transformers_weights", "configuration_files"),
+    }
+)
+_BUILTIN_IMPLEMENTATIONS = (None, "eager", "sdpa", "flex_attention", "grouped_mm", "batched_mm")
+
+
+class _Object(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Base of the types that are stored as JSON objects."""
+
+
+class Constant(_Object, frozen=True):
+    """Equal tensors that keep model 0's value, outside the payload. `data` is a zlib stream of it."""
+
+    names: tuple[str, ...]
+    dtype: str
+    shape: tuple[Unsigned, ...]
+    data: bytes
+
+    @property
+    def byte_count(self) -> int:
+        return math.prod(self.shape) * FILE_DTYPES[self.dtype][1]
+
+
+class Alias(_Object, frozen=True):
+    """A second name of the payload's tensor `target`. With `is_stored`, the files have a copy under it."""
+
+    target: str
+    is_stored: bool = False
+
+
+class ModelFormat(_Object, frozen=True):
+    """The payload has a tensor's values divided by 2 ** its `scale_exponents` entry.
+
+    A saved model has each tensor in its `dtypes` entry, or else in `dtype`, and 0 for each negative value
+    of a `nonnegative` one. `configs` has the JSON files of a Transformers checkpoint.
+    """
+
+    kind: ModelKind = "peft"
+    dtype: Dtype = "float32"
+    dtypes: dict[str, Dtype] = {}
+    scale_exponents: dict[str, Annotated[int, msgspec.Meta(ge=1, le=MAX_SCALE_EXPONENT)]] = {}
+    nonnegative: tuple[str, ...] = ()
+    constants: tuple[Constant, ...] = ()
+    aliases: dict[str, Alias] = {}
+    configs: dict[ConfigName, dict[str, Any]] = {}
+
+    @property
+    def is_payload_saved(self) -> bool:
+        """Whether a saved model's weights file is the payload itself."""
+        return self == ModelFormat()
+
+    def map_constants(self) -> dict[str, Constant]:
+        return {name: constant for constant in self.constants for name in constant.names}
+
+
+def _iterate_fields(config: object) -> Iterator[tuple[str, Any]]:
+    pending = [config]
+    while pending:
+        if isinstance(value := pending.pop(), dict):
+            yield from value.items()
+            pending += value.values()
+        elif isinstance(value, list):
+            pending += value
+
+
+def check_no_code(config: Mapping[str, Any]) -> None:
+    """Raise InvalidInputError if `config`, at any depth, would make its loader run code of its choice."""
+    for name, value in _iterate_fields(config):
+        is_kernel = "_implementation" in name and not name.endswith("_autoset")
+        if (name in _CODE_FIELDS and value) or (is_kernel and value not in _BUILTIN_IMPLEMENTATIONS):
+            raise InvalidInputError(
+                f"field {name!r} is {json.dumps(value):.200}, expected no such field: it selects code or "
+                "files that every member's loader would use. Remove it, and pass it when you load the model"
+            )
+
+
+def _check_format(model_format: ModelFormat, spec: AdapterSpec) -> None:
+    names = {tensor.name for tensor in spec.tensors}
+    targets = (alias.target for alias in model_format.aliases.values())
+    if (
+        unknown := {*model_format.dtypes, *model_format.scale_exponents, *model_format.nonnegative, *targets}
+        - names
+    ):
+        raise InvalidInputError(f"the spec has no tensor {min(unknown)!r}")
+    if sum(alias.is_stored for alias in model_format.aliases.values()) > MAX_STORED_ALIASES:
+        raise InvalidInputError(f"expected at most {MAX_STORED_ALIASES} stored aliases")
+    constants = model_format.constants
+    others = [*model_format.aliases, *(name for constant in constants for name in constant.names)]
+    if len({*names, *others, "__metadata__"}) != len(names) + len(others) + 1:
+        raise InvalidInputError("expected distinct names for all tensors, aliases and constants")
+    if not all(name.isprintable() for name in others):
+        raise InvalidInputError("expected printable names for all aliases and constants")
+    if any(item.dtype not in FILE_DTYPES or len(item.shape) > MAX_DIMENSIONS for item in constants):
+        raise InvalidInputError(
+            f"expected constants of known dtypes, with at most {MAX_DIMENSIONS} dimensions"
+        )
+    if (byte_count := sum(item.byte_count * len(item.names) for item in constants)) > MAX_CONSTANT_BYTES:
+        raise InvalidInputError(
+            f"the constants have {byte_count} bytes, expected at most {MAX_CONSTANT_BYTES}"
+        )
+    for config in model_format.configs.values():
+        check_no_code(config)
+
+
+@lru_cache(maxsize=32)
+def get_model_format(spec: AdapterSpec) -> ModelFormat:
+    """Raise InvalidInputError if the format is malformed or unsafe. Another organization has written it."""
+    if FORMAT_FIELD not in spec.adapter_config:
+        return ModelFormat()
+    try:
+        fields = msgspec.json.decode(spec.adapter_config, type=dict[str, msgspec.Raw])
+        model_format = msgspec.json.decode(fields.get(FORMAT_FIELD, b"{}"), type=ModelFormat)
+        _check_format(model_format, spec)
+    except (InvalidInputError, ValueError, RecursionError) as error:
+        raise InvalidInputError(f"the spec's {FORMAT_FIELD} is invalid: {error}") from error
+    return model_format
+
+
+def replace_model_format(spec: AdapterSpec, model_format: ModelFormat) -> AdapterSpec:
+    """Return `spec` with `model_format`. The default one leaves no field."""
+    if get_model_format(spec) == model_format:
+        return spec
+    fields = {name: value for name, value in json.loads(spec.adapter_config).items() if name != FORMAT_FIELD}
+    if not model_format.is_payload_saved:
+        fields[FORMAT_FIELD] = msgspec.to_builtins(model_format)
+    return replace(spec, adapter_config=json.dumps(fields, indent=2))

@@ -1,0 +1,305 @@
+"""Whole models as model 0, update and output, checked with the safetensors library alone."""
+
+import base64
+import json
+import zlib
+
+import ml_dtypes
+import numpy as np
+import pytest
+import safetensors
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from safetensors.numpy import save_file
+
+from fedvault.adapters.exports import decode_tensors
+from fedvault.adapters.payload import PayloadFile, PayloadLayout
+from fedvault.adapters.reader import build_payload, create_spec, open_initial_model, open_payload
+from fedvault.adapters.writer import save_adapter
+from fedvault.errors import InvalidInputError
+from fedvault.formats.model_formats import get_model_format
+from fedvault.formats.spec import AdapterSpec
+from tests.support.state_dicts import CONFIG, create_state, load_state, save_checkpoint
+
+STATE = create_state()
+
+
+def describe_state(state):
+    return {name: (values.dtype, values.shape, values.tobytes()) for name, values in state.items()}
+
+
+@pytest.fixture
+def spec(tmp_path):
+    return create_spec(save_checkpoint(tmp_path / "model-0", STATE))[0]
+
+
+@pytest.mark.parametrize("shard_count", [1, 3])
+def test_saved_checkpoint_equals_model_0(tmp_path, shard_count):
+    spec, payload = create_spec(save_checkpoint(tmp_path / "model-0", STATE, shard_count))
+    (tmp_path / "payload").write_bytes(payload)
+    save_checkpoint(tmp_path / "output", create_state(1), 2)
+    save_adapter(tmp_path / "output", PayloadFile(tmp_path / "payload"), spec)
+    assert sorted(path.name for path in (tmp_path / "output").iterdir()) == [
+        "config.json",
+        "model.safetensors",
+    ]
+    assert describe_state(load_state(tmp_path / "output" / "model.safetensors")) == describe_state(STATE)
+    assert json.loads((tmp_path / "output" / "config.json").read_text()) == CONFIG
+    assert create_spec(tmp_path / "output") == (spec, payload)
+
+
+@pytest.mark.parametrize(
+    ("output", "file"), [("a/b.safetensors", "a/b.safetensors"), ("a", "a/model.safetensors")]
+)
+def test_saved_state_dict_equals_model_0(tmp_path, output, file):
+    save_file(STATE, tmp_path / "state.safetensors")
+    spec, payload = create_spec(tmp_path / "state.safetensors")
+    save_adapter(tmp_path / output, payload, spec)
+    assert describe_state(load_state(tmp_path / file)) == describe_state(STATE)
+    assert build_payload(tmp_path / output, spec) == payload
+
+
+def test_payload_has_each_floating_point_tensor_once_divided_by_its_scale(spec):
+    tensors = PayloadLayout(spec).get_tensors(build_payload(STATE, spec))
+    scales = {
+        "fresh.running_var": 1024,
+        "fresh.running_mean": 32,
+        "norm.running_var": 4096,
+        "norm.running_mean": 64,
+    }
+    absent = {"lm_head.weight", "norm.num_batches_tracked", "position_ids", "is_visible", "causal_mask"}
+    assert tensors.keys() == STATE.keys() - absent
+    for name, values in tensors.items():
+        assert np.array_equal(values, STATE[name].astype(np.float32) / scales.get(name, 1))
+    decoded = decode_tensors(spec, tensors)
+    assert decoded.keys() == STATE.keys()
+    assert all(np.array_equal(decoded[name], STATE[name]) for name in STATE)
+
+
+@pytest.mark.parametrize("value", [-1e-30, -3e38, 3e38])
+def test_any_finite_payload_gives_finite_tensors_and_nonnegative_variances(tmp_path, spec, value):
+    layout = PayloadLayout(spec)
+    layout.get_elements(payload := layout.create_buffer())[:] = value
+    save_adapter(tmp_path / "output", payload, spec)
+    for state in (
+        load_state(tmp_path / "output" / "model.safetensors"),
+        decode_tensors(spec, layout.get_tensors(payload)),
+    ):
+        assert all(np.isfinite(state[tensor.name].astype(np.float32)).all() for tensor in spec.tensors)
+        assert min(state["norm.running_var"].min(), state["fresh.running_var"].min()) >= 0
+        assert (state["norm.running_mean"] < 0).all() == (value < 0)
+
+
+@settings(max_examples=200, derandomize=True)
+@given(st.data())
+def test_any_range_equals_that_of_the_whole_payload(tmp_path_factory, data):
+    directory = tmp_path_factory.getbasetemp() / "ranges"
+    spec, payload = create_spec(directory if directory.exists() else save_checkpoint(directory, STATE, 3))
+    strided = {name: values.copy(order="F") for name, values in STATE.items()}
+    reader = open_payload(data.draw(st.sampled_from([directory, strided])), spec)
+    offsets = slice(*data.draw(st.lists(st.integers(0, len(payload) + 9), min_size=2, max_size=2)))
+    assert reader[offsets] == payload[offsets]
+    indexes = slice(offsets.start // 4, offsets.stop // 4)
+    assert np.array_equal(reader.elements[indexes], reader.layout.get_elements(payload)[indexes])
+
+
+def remove_tensors(*names):
+    return {name: values for name, values in STATE.items() if name not in names}
+
+
+EQUIVALENT_STATES = {
+    "compiled": {f"_orig_mod.{name}": values for name, values in STATE.items()},
+    "distributed": {f"module._orig_mod.{name}": values for name, values in STATE.items()},
+    "float64": {
+        name: item.astype(np.float64) if item.dtype.kind in "fV" else item for name, item in STATE.items()
+    },
+    "counted": STATE | {"norm.num_batches_tracked": np.array(99)},
+    "no_buffers": remove_tensors("position_ids", "norm.num_batches_tracked"),
+    "no_head": remove_tensors("lm_head.weight"),
+    "no_embedding": remove_tensors("embed.weight"),
+    "third_name": STATE | {"decoder.weight": STATE["embed.weight"]},
+}
+
+
+@pytest.mark.parametrize("name", EQUIVALENT_STATES)
+def test_equivalent_update_has_the_same_payload(tmp_path, spec, name, caplog):
+    state, expected = EQUIVALENT_STATES[name], build_payload(STATE, spec)
+    assert build_payload(state, spec) == expected
+    assert build_payload(save_checkpoint(tmp_path / "update", state, 2), spec) == expected
+    assert not caplog.messages
+
+
+def test_wrapped_model_0_has_the_spec_of_the_unwrapped_one(tmp_path, spec):
+    assert create_spec(save_checkpoint(tmp_path / "wrapped", EQUIVALENT_STATES["distributed"]))[0] == spec
+
+
+def test_submodule_named_module_keeps_its_name(tmp_path):
+    state = {"module.weight": np.ones(4, np.float32), "n_averaged": np.array(3)}
+    save_file(state, tmp_path / "averaged.safetensors")
+    assert [item.name for item in create_spec(tmp_path / "averaged.safetensors")[0].tensors] == [
+        "module.weight"
+    ]
+
+
+def test_changed_integer_buffer_is_ignored_with_a_warning(spec, caplog):
+    assert build_payload(STATE | {"position_ids": STATE["position_ids"] + 1}, spec) == build_payload(
+        STATE, spec
+    )
+    assert len(caplog.messages) == 1 and "position_ids" in caplog.text
+
+
+def test_equal_tensors_that_may_be_copies_stay_separate(tmp_path):
+    names = ["online.embed.weight", "target.embed.weight", "layers.0.weight", "layers.1.weight"]
+    save_file({name: STATE["embed.weight"].copy() for name in names}, tmp_path / "copies.safetensors")
+    assert len(create_spec(tmp_path / "copies.safetensors")[0].tensors) == 4
+
+
+def test_tie_in_the_metadata_of_save_model_is_kept(tmp_path):
+    save_file(
+        remove_tensors("lm_head.weight"), tmp_path / "a.safetensors", {"lm_head.weight": "embed.weight"}
+    )
+    spec, payload = create_spec(tmp_path / "a.safetensors")
+    assert build_payload(remove_tensors("embed.weight"), spec) == payload
+    save_adapter(tmp_path / "b.safetensors", payload, spec)
+    with safetensors.safe_open(tmp_path / "b.safetensors", "numpy") as file:
+        assert file.metadata()["lm_head.weight"] == "embed.weight" and "lm_head.weight" not in set(
+            file.keys()
+        )
+
+
+@pytest.mark.parametrize(
+    ("state", "message"),
+    [
+        (
+            STATE | {"lm_head.weight": STATE["embed.weight"] * 2},
+            "lm_head.weight and embed.weight differ.*tie",
+        ),
+        (STATE | {"decoder.weight": STATE["embed.weight"] * 2}, "decoder.weight.*untied"),
+        (STATE | {"temperature": np.array(0.1)}, "temperature has dtype float64.*lossy"),
+        (STATE | {"temperature": np.array(np.nan, ml_dtypes.bfloat16)}, "temperature has the non-finite"),
+        (STATE | {"temperature": np.array(1)}, "temperature has dtype I64"),
+        (remove_tensors("norm.running_var"), r"1 missing tensor \(norm.running_var"),
+    ],
+)
+def test_bad_update_is_refused(tmp_path, spec, state, message):
+    with pytest.raises(InvalidInputError, match=message):
+        build_payload(save_checkpoint(tmp_path / "update", state), spec)
+
+
+@pytest.mark.parametrize(
+    ("state", "message"),
+    [
+        (STATE | {"temperature": np.array(0.5)}, r"1 float64 tensor \(temperature\).*model.float"),
+        (STATE | {"temperature": np.array(np.nan, np.float32)}, "temperature has the non-finite"),
+        (STATE | {"codes": np.random.default_rng(0).integers(0, 256, 2**20, np.uint8)}, "codes.*quantized"),
+        ({"position_ids": STATE["position_ids"]}, "no tensors to train"),
+    ],
+)
+def test_bad_model_0_is_refused(tmp_path, state, message):
+    with pytest.raises(InvalidInputError, match=message):
+        create_spec(save_checkpoint(tmp_path / "model-0", state))
+
+
+def test_model_past_the_limit_is_refused_by_its_header(tmp_path):
+    header = json.dumps({"weight": {"dtype": "BF16", "shape": [2**36], "data_offsets": [0, 2**37]}}).encode()
+    with (tmp_path / "large.safetensors").open("wb") as file:
+        file.write(len(header).to_bytes(8, "little") + header)
+        file.truncate(file.tell() + 2**37)
+    with pytest.raises(InvalidInputError, match=f"{2**36} floating-point values, expected at most {2**30}"):
+        open_initial_model(tmp_path / "large.safetensors")
+
+
+def replace_with_pickle(directory):
+    for path in directory.glob("model*"):
+        path.unlink()
+    (directory / "pytorch_model.bin").write_bytes(b"PK\x03\x04")
+
+
+def replace_text(path, old, new):
+    path.write_text(path.read_text().replace(old, new))
+
+
+SHARD, INDEX = "model-00002-of-00003.safetensors", "model.safetensors.index.json"
+
+
+@pytest.mark.parametrize(
+    ("damage", "message"),
+    [
+        (lambda path: (path / SHARD).unlink(), f"{SHARD}: this shard is missing"),
+        (
+            lambda path: (path / "model-00001-of-00002.safetensors").touch(),
+            "of-00002.*does not list this shard",
+        ),
+        (lambda path: (path / INDEX).unlink(), f"{INDEX} is missing"),
+        (lambda path: save_file(STATE, path / SHARD), f"{SHARD}: the shard and {INDEX} disagree"),
+        (lambda path: save_file(STATE, path / "model.safetensors"), "both model.safetensors and shards"),
+        (lambda path: replace_text(path / INDEX, SHARD, f"../update/{SHARD}"), "expected a file name"),
+        (
+            lambda path: replace_text(path / "config.json", "gelu", "relu"),
+            'activation is "relu", expected "gelu"',
+        ),
+        (replace_with_pickle, "pytorch_model.bin: this is a pickle file"),
+    ],
+)
+def test_damaged_checkpoint_is_refused(tmp_path, spec, damage, message):
+    damage(save_checkpoint(tmp_path / "update", STATE, 3))
+    with pytest.raises(InvalidInputError, match=message):
+        build_payload(tmp_path / "update", spec)
+
+
+def test_config_of_another_library_version_is_accepted(tmp_path, spec):
+    config = CONFIG | {"transformers_version": "9.0", "use_cache": False, "new_default": 1}
+    assert build_payload(save_checkpoint(tmp_path / "update", STATE, config=config), spec) == build_payload(
+        STATE, spec
+    )
+
+
+CODE_FIELDS = [
+    {"auto_map": {"AutoModel": "other/repository--model.Model"}},
+    {"text_config": {"_attn_implementation_internal": "other/kernel"}},
+    {"transformers_weights": "../other.safetensors"},
+]
+
+
+@pytest.mark.parametrize("fields", CODE_FIELDS)
+def test_config_that_selects_code_is_refused(tmp_path, fields):
+    with pytest.raises(InvalidInputError, match=r"config\.json: field .* selects code"):
+        create_spec(save_checkpoint(tmp_path / "model-0", STATE, config=CONFIG | fields))
+
+
+def test_other_side_files_stay_out_of_the_spec(tmp_path, spec):
+    (save_checkpoint(tmp_path / "other", STATE) / "modeling.py").write_text("raise SystemExit")
+    assert create_spec(tmp_path / "other")[0] == spec
+
+
+def create_constant(**fields):
+    return {
+        "names": ["c"],
+        "dtype": "int8",
+        "shape": [2],
+        "data": base64.b64encode(zlib.compress(bytes(9))).decode(),
+    } | fields
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"configs": {"../escape.json": {}}},
+        {"configs": {"modeling.py": {}}},
+        *({"configs": {"config.json": fields}} for fields in CODE_FIELDS),
+        {"scale_exponents": {"temperature": 4000}},
+        {"aliases": {"a": {"target": "absent"}}},
+        {"aliases": {"__metadata__": {"target": "temperature", "is_stored": True}}},
+        {"aliases": {f"a{index}": {"target": "temperature", "is_stored": True} for index in range(1000)}},
+        {"constants": [create_constant()]},
+        {"constants": [create_constant(shape=[2**40])]},
+        {"constants": [create_constant(dtype="object")]},
+    ],
+)
+def test_spec_of_a_modified_client_writes_no_file(tmp_path, spec, fields):
+    payload = build_payload(STATE, spec)
+    assert get_model_format(spec).kind == "transformers"
+    text = json.dumps({"fedvault_format": json.loads(spec.adapter_config)["fedvault_format"] | fields})
+    with pytest.raises(InvalidInputError, match="the spec's"):
+        save_adapter(tmp_path / "outputs" / "model", payload, AdapterSpec(spec.dtype, spec.tensors, text))
+    assert not list((tmp_path / "outputs").rglob("*"))
