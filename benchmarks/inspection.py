@@ -54,7 +54,7 @@ async def time_requests(inspect, requests):
 
 async def compare_designs(trainer_count, element_count, repeat_count):
     ones = dict.fromkeys((f"member-{index:03}" for index in range(trainer_count)), 1)
-    parameters = MaskParameters(MaskedRound(1, bytes(32)), {}, ones, ones, element_count, 1.0)
+    parameters = MaskParameters(MaskedRound(1, bytes(32)), {}, ones, ones, element_count, 1.0, 16)
     requests, core_count = [create_request(parameters, member) for member in ones], compute_worker_count(1)
     with (
         start_workers(core_count, int) as workers,

@@ -1,6 +1,6 @@
 """Held-out loss of real training through a masked local cluster, beside FedAvg on the same batches.
 
-python -m benchmarks.masked_learning SCENARIO --seed 1 [--rounds 12]
+python -m benchmarks.masked_learning SCENARIO --seed 1 [--rounds 12] [--delta-bits 8]
 
 The weights are the members' example counts. A round is an epoch. The learning rate rises during the first
 quarter of the rounds, and then falls to 0. `plaintext_loss` is that of a plaintext task's default rule, so it
@@ -61,7 +61,7 @@ def compute_reference_losses(scenario, seed, round_count, rule=None, outlier_fac
     return losses
 
 
-def run_masked_rounds(scenario, seed, round_count, directory, outlier_factor=1):
+def run_masked_rounds(scenario, seed, round_count, directory, outlier_factor=1, delta_bits=16):
     """Yield the manifest and the loss of each round's model."""
     trainers = Trainers(scenario, seed)
     trainers.save_adapter(directory / "initial")
@@ -69,7 +69,7 @@ def run_masked_rounds(scenario, seed, round_count, directory, outlier_factor=1):
     for member in members[SERVER_MEMBER_COUNT:]:
         member["roles"] = ["trainer"]
     # A dominant member's update makes up most of each model.
-    aggregation = {"privacy": "masked", "accept_exposed_updates": True}
+    aggregation = {"privacy": "masked", "accept_exposed_updates": True, "delta_bits": delta_bits}
     settings = {"model": directory / "initial", "aggregation": aggregation}
     if len(set(scenario.sizes)) > 1:
         # With fewer inputs, the largest member's update could be nearly the whole sum.
@@ -94,6 +94,7 @@ def main():
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=12)
+    parser.add_argument("--delta-bits", type=int, choices=(8, 16), default=16)
     options = parser.parse_args()
     arguments = SCENARIOS[options.scenario], options.seed, options.rounds
     factor = OUTLIER_FACTOR if options.scenario == "outlier" else 1
@@ -101,7 +102,9 @@ def main():
     with pool, tempfile.TemporaryDirectory() as directory:
         fedavg = pool.submit(compute_reference_losses, *arguments)
         plaintext = pool.submit(compute_reference_losses, *arguments, "scaled_clipped_mean", factor)
-        for manifest, loss in list(run_masked_rounds(*arguments, Path(directory), factor)):
+        for manifest, loss in list(
+            run_masked_rounds(*arguments, Path(directory), factor, options.delta_bits)
+        ):
             number = manifest.round_number
             row = {"round": number, "loss": loss, "fedavg_loss": fedavg.result()[number]}
             row |= {"plaintext_loss": plaintext.result()[number], "norms": manifest.norms}

@@ -15,7 +15,9 @@ from fedvault.services.aggregator.distribution import ModelServer
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.storage.relay import Relay
 from fedvault.shards.cipher import count_encrypted_delta_bytes
+from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout, write_small_layout
+from tests.support import independent_verifier
 from tests.support.access_logs import read_events
 from tests.support.faulty_aggregators import hold_jobs, stall_call
 from tests.support.faulty_rounds import ControlledRound
@@ -225,6 +227,30 @@ def test_member_reads_from_the_holders_once_the_aggregators_have_lost_the_delta(
         cluster.start(*names)
 
 
+def test_8_bit_delta_applies_from_the_next_round_and_is_replayed(create_cluster, tmp_path):
+    cluster = create_cluster(layout=write_sliced_layout(tmp_path, 8), aggregation={"privacy": "masked"})
+    execute_proposal(cluster, "--set", "delta_bits", "8")
+    with wait_during_round(cluster) as (first_number, result):
+        assert 0.5 < result.result()[1] < MAX_DELTA_FRACTION
+    with wait_during_round(cluster) as (number, result):
+        model, fraction = result.result()
+        assert 0.25 < fraction < MAX_DELTA_FRACTION / 2
+    rounds = "--round", first_number, "--last-round", number
+    assert cluster.run_cli("audit", "replay", *rounds)["matches"]
+    cluster.run_cli("audit", "export", "--round", number, "--output", tmp_path / "bundle")
+    expected = {number: model.fingerprint}
+    assert independent_verifier.verify_bundle(tmp_path / "bundle", cluster.genesis_path) == expected
+
+
+def test_member_that_arrives_after_a_change_of_delta_bits_reads_the_whole_model(create_cluster, tmp_path):
+    aggregation = {"privacy": "masked", "delta_bits": 8}
+    cluster = create_cluster(layout=write_sliced_layout(tmp_path, 8), aggregation=aggregation)
+    execute_proposal(cluster, "--set", "delta_bits", "16")
+    expected = run_round(cluster)
+    model, fraction = read_model(cluster)
+    assert model.fingerprint == expected.fingerprint and fraction >= 1
+
+
 def test_relays_forward_the_delta_as_ciphertext(relay_cluster):
     cluster, shape = relay_cluster, relay_cluster.genesis.model_shape
     with wait_during_round(cluster) as (number, result):
@@ -232,7 +258,7 @@ def test_relays_forward_the_delta_as_ciphertext(relay_cluster):
     nodes = cluster.list_names("storage")
     assert read_events(cluster, "read", *nodes, organization=READER, round=number, request="read_model_delta")
     assert not read_events(cluster, "read", round=number, request="read_model_slice")
-    body = memoryview(bytearray(count_encrypted_delta_bytes(shape, 0)))
+    body = memoryview(bytearray(count_encrypted_delta_bytes(shape, 0, 16)))
     endpoint = cluster.genesis.config.active_aggregators["member-00"].endpoint
     call_endpoint(
         cluster, (READER, "client"), ReadModelDelta(number, 0), object, endpoint, TIMEOUT, into=body

@@ -132,9 +132,13 @@ def is_sum_within_limit(total, maskings, weights, step):
     return sum(value * value for value in total.tolist()) <= (2 * limit) ** 2
 
 
-def compute_model(parent, total, mean_step):
+def compute_model(parent, total, mean_step, delta_bits):
     """`parent` and the result are float32."""
     rows = np.pad(total, (0, -len(total) % ROW_ELEMENTS)).astype(np.float32).reshape(-1, ROW_ELEMENTS)
-    divisors = np.maximum(np.abs(rows).max(axis=1, keepdims=True) / np.float32(32767), np.float32(1))
-    changes = np.trunc(rows / divisors).astype(np.int16) * (divisors * np.float32(mean_step))
+    max_code = np.float32({8: 127, 16: 32767}[delta_bits])
+    divisors = np.maximum(np.abs(rows).max(axis=1, keepdims=True) / max_code, np.float32(1))
+    quotients, row_steps = rows / divisors, divisors * np.float32(mean_step)
+    exact = np.pad(parent, (0, rows.size - len(total))).reshape(rows.shape) + quotients * row_steps
+    is_nearest = (delta_bits == 8) & (np.abs(exact) >= row_steps)
+    changes = np.where(is_nearest, np.rint(quotients), np.trunc(quotients)).astype(np.int16) * row_steps
     return parent + changes.reshape(-1)[: len(total)]

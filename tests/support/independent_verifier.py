@@ -511,7 +511,8 @@ class MaskedTask:
         )
         total = masking.unmask_sum(total, inputs, sorted(sizes), ended.seeds, self.layout.slice_elements)
         require(masking.is_sum_within_limit(total, inputs, weights, step), "norm of the sum")
-        return masking.compute_model(parent, total, step / sum(weights[name] for name in inputs))
+        mean_step = step / sum(weights[name] for name in inputs)
+        return masking.compute_model(parent, total, mean_step, ended.config["rounds"].get("delta_bits", 16))
 
     def reproduce_round(self, ended, parent):
         """Return the model's elements, or None without `parent`, the float32 elements."""

@@ -142,7 +142,7 @@ class MaskedArithmetic:
         masks = seed_lists.verify_released_seeds(parameters, inputs, self.release_seeds(submissions))
         total, step = sum(item.words for item in submissions.values()), parameters.compute_mean_step(inputs)
         slices = [
-            unmask_slice(index, self.parent[elements], total[elements], masks, step)
+            unmask_slice(index, self.parent[elements], total[elements], masks, step, parameters.delta_bits)
             for index, elements in enumerate(map(self.layout.locate_elements, range(self.layout.slice_count)))
         ]
         if sum(item.square_sum for item in slices) > parameters.compute_sum_limit(inputs) ** 2:

@@ -68,5 +68,9 @@ class MaskedConsortium(AuditedConsortium):
         mean_step, parts = parameters.compute_mean_step(inputs), []
         for index in range(layout.slice_count):
             part = layout.locate_elements(index)
-            parts.append(unmask_slice(index, parent[part], total[part], masks, mean_step).elements)
+            parts.append(
+                unmask_slice(
+                    index, parent[part], total[part], masks, mean_step, parameters.delta_bits
+                ).elements
+            )
         return self.model_layout.header + np.concatenate(parts).tobytes()

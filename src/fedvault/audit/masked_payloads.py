@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from fedvault.audit.payloads import FileResult, Workers
 from fedvault.formats.blobs import PayloadShape, get_parts
+from fedvault.formats.masking import DeltaBits
 from fedvault.formats.sizes import divide_rounding_up
 from fedvault.masking.layout import SliceLayout
 from fedvault.masking.projection import add_projections, project_slices
@@ -55,12 +56,13 @@ class Unmasking:
     layout: SliceLayout
     masks: Sequence[Mask]
     mean_step: float
+    delta_bits: DeltaBits
 
     def compute_slice(
         self, index: int, parent: NDArray[np.float32], masked_sum: Words
     ) -> tuple[NDArray[np.float32], int]:
         """Return the model's elements, and the sum of the squares of the unmasked sum."""
-        result = unmask_slice(index, parent, masked_sum, self.masks, self.mean_step)
+        result = unmask_slice(index, parent, masked_sum, self.masks, self.mean_step, self.delta_bits)
         return result.elements, result.square_sum
 
 

@@ -44,7 +44,10 @@ def create_unmasking(definition: Definition, ended: EndedRound, masked: MaskedEn
     with run_check(Check.MODEL, f"round {ended.state.number}"):
         masks = verify_released_seeds(masked.parameters, inputs, masked.seeds)
     return Unmasking(
-        SliceLayout(definition.spec.element_count), masks, masked.parameters.compute_mean_step(inputs)
+        SliceLayout(definition.spec.element_count),
+        masks,
+        masked.parameters.compute_mean_step(inputs),
+        masked.parameters.delta_bits,
     )
 
 

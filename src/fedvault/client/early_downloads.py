@@ -56,7 +56,9 @@ class EarlyDownload:
         from fedvault.remote.model_deltas import DeltaDownload
 
         self._is_delta, round_id = True, session.ledger.get_round_id(self._round_number)
-        download = DeltaDownload(session.definition, round_id, parent, session.buffers)
+        # If the round has ended and the next one has another width, the reads fail, and the holders send it.
+        delta_bits = head.round_config.rounds.delta_bits
+        download = DeltaDownload(session.definition, round_id, delta_bits, parent, session.buffers)
         is_computed = state.round.number > self._round_number
         return await download.run(
             session.downloads, routes, name, partial(self._fetch_table, head), is_computed=is_computed

@@ -12,7 +12,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Code
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.encoding import Name, PublicKey, Struct, Tag, Text, Unsigned, compute_digest
-from fedvault.formats.masking import MAX_NORM, MIN_NORM
+from fedvault.formats.masking import DEFAULT_DELTA_BITS, MAX_NORM, MIN_NORM, DeltaBits
 from fedvault.formats.plans import PlanEntries
 from fedvault.formats.round_ids import DEFAULT_TASK as DEFAULT_TASK
 from fedvault.formats.round_ids import TaskName
@@ -258,7 +258,7 @@ class FormerReader(Document, frozen=True):
 
 
 class RoundParameters(Document, frozen=True):
-    """A task's rounds. `initial_bound` and `replayer`, which replays every round, apply to masked ones."""
+    """A task's rounds. The fields after `privacy` apply to masked ones. `replayer` replays every round."""
 
     deadline_seconds: Seconds
     close_early: bool
@@ -269,6 +269,7 @@ class RoundParameters(Document, frozen=True):
     privacy: Privacy = "plaintext"
     initial_bound: Bound | None = None
     replayer: Name | None = None
+    delta_bits: DeltaBits = DEFAULT_DELTA_BITS
 
 
 class StorageParameters(Document, frozen=True):

@@ -37,7 +37,7 @@ from fedvault.formats.encoding import (
     Unsigned,
     compute_digest,
 )
-from fedvault.formats.masking import RoundNorms
+from fedvault.formats.masking import DeltaBits, RoundNorms
 from fedvault.formats.plans import MAX_ENTRY_COUNT, PlanValue
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundScoped, TaskName
 from fedvault.formats.statements import MAX_MEMBER_COUNT
@@ -238,6 +238,7 @@ class SetPrivacy(Document, frozen=True, tag="set_privacy"):
     privacy: Privacy | None = None
     initial_bound: Bound | None = None
     replayer: Name | None = None
+    delta_bits: DeltaBits | None = None
 
 
 class SetWeight(Document, frozen=True, tag="set_weight"):

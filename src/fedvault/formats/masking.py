@@ -1,6 +1,6 @@
 """What a masked round adds to statements, manifests and the state. docs/masking.md has the rules."""
 
-from typing import Annotated, TypeAlias
+from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta
 
@@ -21,6 +21,12 @@ MAX_ATTEMPT = 63
 # The values of a model delta that share one step.
 DELTA_ROW_ELEMENTS = 256
 
+DeltaBits: TypeAlias = Literal[8, 16]
+# 8 bits halve each member's download of a model, and round its change by about 0.5% instead of 0.004%. They
+# are off because values far below the largest of their row then stop changing. Use them for adapters whose
+# trainers wait for slow links (journal/2380).
+DEFAULT_DELTA_BITS: DeltaBits = 16
+
 Norm: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_NORM)]
 ClipFactor: TypeAlias = Annotated[float, Meta(gt=0, le=1)]
 Projection: TypeAlias = Annotated[bytes, Meta(min_length=PROJECTION_BYTES, max_length=PROJECTION_BYTES)]
@@ -31,8 +37,8 @@ SeedList: TypeAlias = Annotated[bytes, Meta(max_length=SEED_BYTES * MAX_TRAINER_
 ReleasedSeeds: TypeAlias = Annotated[bytes, Meta(max_length=SEED_BYTES * MAX_TRAINER_COUNT**2)]
 
 
-def count_delta_bytes(element_count: int) -> int:
-    return 4 * divide_rounding_up(element_count, DELTA_ROW_ELEMENTS) + 2 * element_count
+def count_delta_bytes(element_count: int, delta_bits: DeltaBits) -> int:
+    return 4 * divide_rounding_up(element_count, DELTA_ROW_ELEMENTS) + delta_bits // 8 * element_count
 
 
 class Masking(Struct, frozen=True):

@@ -171,6 +171,7 @@ def assemble_draft(
             aggregation.privacy,
             aggregation.initial_bound and float(aggregation.initial_bound),
             aggregation.replayer or (auditors[0].name if aggregation.privacy == "masked" else None),
+            aggregation.delta_bits,
         ),
         storage=choose_storage(members, settings.storage),
         group_keys=(),

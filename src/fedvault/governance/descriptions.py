@@ -17,7 +17,8 @@ from fedvault.remote.ledger_client import Head
 def get_parameters(config: Config) -> dict[str, Any]:
     values = flatten_parameters(asdict(config) | asdict(config.rounds) | asdict(config.storage))
     values["min_weight_share"] = config.rounds.min_weight_share
-    values |= {name: value for name in PRIVACY_NAMES if (value := getattr(config.rounds, name)) is not None}
+    names = PRIVACY_NAMES if config.is_masked else ("privacy",)
+    values |= {name: value for name in names if (value := getattr(config.rounds, name)) is not None}
     return values | {f"plan.{name}": value for name, value in config.task.plan}
 
 

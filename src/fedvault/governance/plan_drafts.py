@@ -11,7 +11,7 @@ from fedvault.ledger.config_rules import check_unique
 from fedvault.runtime.hyperparameters import parse_hyperparameter
 from fedvault.runtime.setting_values import fold_word, normalize_setting, parse_number
 
-PRIVACY_NAMES = ("privacy", "initial_bound", "replayer")
+PRIVACY_NAMES = ("privacy", "initial_bound", "replayer", "delta_bits")
 _PLAN_PREFIX = "plan."
 _SHARE_NAME = "min_weight_share"
 

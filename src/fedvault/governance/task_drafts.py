@@ -15,6 +15,7 @@ from fedvault.formats.config import (
     TaskParticipant,
 )
 from fedvault.formats.definitions import TaskDefinition
+from fedvault.formats.masking import DEFAULT_DELTA_BITS
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.thresholds import compute_default_min_updates
 from fedvault.ledger.config_rules import check_name
@@ -60,7 +61,7 @@ def draft_task(
 ) -> formats.CreateTask:
     """The task starts with the rule, the readers and the round parameters that `config` selects.
 
-    `privacy` has the values that the operator has set. `initial_bound` depends on the model.
+    `privacy` has the values that the operator has set. `initial_bound` and `delta_bits` depend on the model.
     """
     check_name(task.name, "the name of a task")
     definition = TaskDefinition.from_spec(task.spec, compute_fingerprint(task.payload))
@@ -71,6 +72,7 @@ def draft_task(
         privacy="masked" if is_masked else "plaintext",
         initial_bound=privacy.initial_bound,
         replayer=privacy.replayer or (select_default_replayer(config) if is_masked else None),
+        delta_bits=privacy.delta_bits or DEFAULT_DELTA_BITS,
     )
     settings = Task(task.name, definition=definition, participants=participants)
     return formats.CreateTask(TaskConfig(settings, config.rule, config.update_readers, rounds))

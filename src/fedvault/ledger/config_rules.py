@@ -21,6 +21,7 @@ from fedvault.formats.config import (
 )
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.masking import (
+    DEFAULT_DELTA_BITS,
     MAX_TRAINER_COUNT,
     MIN_MASKED_ELEMENT_COUNT,
     MIN_TRAINER_COUNT,
@@ -256,7 +257,13 @@ def _check_inspectors(config: Config) -> None:
 def _check_privacy(config: Config, previous: Config | None) -> None:
     suffix, rounds, trainer_count = describe_task(config.task.name), config.rounds, len(config.trainers)
     if not config.is_masked:
-        for key, value in (("initial_bound", rounds.initial_bound), ("replayer", rounds.replayer)):
+        delta_bits = None if rounds.delta_bits == DEFAULT_DELTA_BITS else rounds.delta_bits
+        values = {
+            "initial_bound": rounds.initial_bound,
+            "replayer": rounds.replayer,
+            "delta_bits": delta_bits,
+        }
+        for key, value in values.items():
             _require(value is None, f"aggregation.{key}{suffix}", value, 'none without privacy = "masked"')
         return
 

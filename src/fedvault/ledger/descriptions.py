@@ -162,8 +162,13 @@ def _describe_change(change: formats.Change) -> list[str]:
             return [summary, *_describe_keys(inspector)]
         case formats.RemoveInspector(name):
             return [f"remove the inspector {name}"]
-        case formats.SetPrivacy(_, privacy, initial_bound, replayer):
-            values = {"privacy": privacy, "initial_bound": initial_bound, "replayer": replayer}
+        case formats.SetPrivacy(_, privacy, initial_bound, replayer, delta_bits):
+            values = {
+                "privacy": privacy,
+                "initial_bound": initial_bound,
+                "replayer": replayer,
+                "delta_bits": delta_bits,
+            }
             details = ["from the next round on, and permanently"] if privacy == "masked" else []
             return [_describe_assignments(values), *details]
         case formats.Investigate(_, round_number, name, auditor, trainers):

@@ -30,7 +30,7 @@ def map_task_settings(config: Config) -> dict[str, object]:
     settings = {"rule": config.rule, "update_readers": config.update_readers} | asdict(config.rounds)
     del settings["min_updates"]
     if config.version < 4:
-        del settings["privacy"], settings["initial_bound"], settings["replayer"]
+        del settings["privacy"], settings["initial_bound"], settings["replayer"], settings["delta_bits"]
     return settings
 
 

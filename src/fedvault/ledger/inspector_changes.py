@@ -42,7 +42,7 @@ def set_privacy(config: Config, change: SetPrivacy) -> Config:
             f"the task {change.task!r} is masked, and never becomes plaintext; create another task with "
             'privacy = "plaintext"'
         )
-    fields = {name: getattr(change, name) for name in ("privacy", "initial_bound", "replayer")}
+    fields = {name: getattr(change, name) for name in ("privacy", "initial_bound", "replayer", "delta_bits")}
     rounds = replace(config.rounds, **{name: value for name, value in fields.items() if value is not None})
     return replace(config, rounds=rounds)
 

@@ -89,12 +89,14 @@ def check_round_model(
         expected = {name: tensor.astype(np.float64) for name, tensor in parent_tensors.items()}
         norms = reference.add_deltas(expected, parent_tensors, shares, get_update, thread_count)
         _check_masked_manifest(manifest, norms, sizes)
-        # Each input is rounded by less than one step, and the model's delta by one step or to 16 bits.
+        # Each input is rounded by less than one step, and the model's delta by one step or to `delta_bits`.
         step = _compute_max_step(config, parent, sizes) / total_weight
         change = max(
             np.abs(expected[name] - tensor).max(initial=0) for name, tensor in parent_tensors.items()
         )
-        tolerance = (len(manifest.inputs) + 1) * step + change / 32_000
+        tolerance = (len(manifest.inputs) + 1) * step + change / {8: 126, 16: 32_000}[
+            config.rounds.delta_bits
+        ]
     else:
         expected = reference.compute_clipped_mean(
             parent_tensors, weights, get_update, thread_count, scales_bounds=scales_bounds

@@ -12,7 +12,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Config
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.genesis import Genesis
-from fedvault.formats.masking import MIN_NORM, SEED_BYTES, MaskedRound, Masking, RoundNorms
+from fedvault.formats.masking import MIN_NORM, SEED_BYTES, DeltaBits, MaskedRound, Masking, RoundNorms
 from fedvault.formats.state import RoundState
 from fedvault.masking.bounds import NORM_BITS, compute_median_bounds, round_norm
 
@@ -74,6 +74,7 @@ class MaskParameters:
     sizes: Mapping[str, int]
     element_count: int
     initial_bound: float
+    delta_bits: DeltaBits
 
     @classmethod
     def from_round(
@@ -87,6 +88,7 @@ class MaskParameters:
             sizes,
             count,
             round_config.rounds.initial_bound or INITIAL_BOUND_RMS * math.sqrt(max(count, 1)),
+            round_config.rounds.delta_bits,
         )
 
     @property

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedvault.formats.masking import DeltaBits
 from fedvault.masking.deltas import apply_delta, encode_delta
 from fedvault.masking.scratch import get_scratch
 from fedvault.masking.seeds import Mask
@@ -36,6 +37,7 @@ def unmask_slice(
     masked_sum: Words,
     masks: Sequence[Mask],
     mean_step: float,
+    delta_bits: DeltaBits,
 ) -> UnmaskedSlice:
     """`masked_sum` is the wrapping sum of the inputs' words. `masks` are from `verify_released_seeds`.
 
@@ -45,6 +47,6 @@ def unmask_slice(
     total, elements = get_scratch("words", len(parent), np.uint32), np.empty_like(parent)
     total[:] = masked_sum
     add_masks(total, index, masks)
-    delta = encode_delta(total.view(np.int32), mean_step)
-    apply_delta(parent, delta, elements)
+    delta = encode_delta(parent, total.view(np.int32), mean_step, delta_bits)
+    apply_delta(parent, delta, elements, delta_bits)
     return UnmaskedSlice(elements, delta, sum_squares(total.view(np.int32)))

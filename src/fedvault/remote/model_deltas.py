@@ -12,6 +12,7 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import get_parts
 from fedvault.formats.config import Endpoint
 from fedvault.formats.definitions import Definition
+from fedvault.formats.masking import DeltaBits
 from fedvault.formats.model_requests import ReadModelDelta
 from fedvault.formats.round_ids import RoundId
 from fedvault.masking.deltas import apply_delta
@@ -61,8 +62,15 @@ async def fetch_deltas_when_computed(
 class DeltaDownload:
     """One download of the model of `round_id`, by a receiver that has its verified `parent`."""
 
-    def __init__(self, definition: Definition, round_id: RoundId, parent: memoryview, buffers: BufferPool):
-        self._shape = definition.model_shape
+    def __init__(
+        self,
+        definition: Definition,
+        round_id: RoundId,
+        delta_bits: DeltaBits,
+        parent: memoryview,
+        buffers: BufferPool,
+    ):
+        self._shape, self._delta_bits = definition.model_shape, delta_bits
         self._round_id, self._parent, self._buffers = round_id, parent, buffers
         self._payload, self._has_table = buffers.allocate(len(parent)), asyncio.Event()
         self._cipher: BlobCipher
@@ -71,7 +79,9 @@ class DeltaDownload:
     def _accept_delta(self, index: int, body: memoryview) -> None:
         offsets, delta = self._shape.locate_slice(index), self._cipher.decrypt_delta(index, body)
         parent_parts, parts = get_parts(self._parent, offsets), get_parts(self._payload, offsets)
-        apply_delta(np.frombuffer(parent_parts[0], "<f4"), delta, np.frombuffer(parts[0], "<f4"))
+        apply_delta(
+            np.frombuffer(parent_parts[0], "<f4"), delta, np.frombuffer(parts[0], "<f4"), self._delta_bits
+        )
         # All models of a task have one header.
         parts[1][:] = parent_parts[1]
         self._cipher.verify_slice(self._table.hashes, index, parts)
@@ -95,7 +105,7 @@ class DeltaDownload:
             self._has_table.set()
 
         indexes, create_request = range(self._shape.slice_count), partial(ReadModelDelta, self._round_id)
-        body_bytes = [count_encrypted_delta_bytes(self._shape, index) for index in indexes]
+        body_bytes = [count_encrypted_delta_bytes(self._shape, index, self._delta_bits) for index in indexes]
         reads = SliceReads(create_request, body_bytes, self._accept_delta, self._has_table)
         fetch = fetch_slices if is_computed else partial(fetch_deltas_when_computed, self._round_id)
         await gather_all([receive_table(), fetch(transfers, routes, receiver, reads, self._buffers)])

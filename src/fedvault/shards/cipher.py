@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM, AESSIV
 
 from fedvault.formats.blobs import BlobHeader, PayloadShape
 from fedvault.formats.encoding import Buffer, Tag, encode
-from fedvault.formats.masking import count_delta_bytes
+from fedvault.formats.masking import DeltaBits, count_delta_bytes
 from fedvault.shards.errors import InvalidBlobError, create_invalid_blob_error, describe_blob
 from fedvault.shards.fingerprints import combine_slice_hashes, hash_slice
 from fedvault.shards.geometry import AUTHENTICATION_TAG_BYTES, Geometry
@@ -18,9 +18,9 @@ SIV_KEY_BYTES = 64
 DELTA_SALT_BYTES = 32
 
 
-def count_encrypted_delta_bytes(shape: PayloadShape, index: int) -> int:
+def count_encrypted_delta_bytes(shape: PayloadShape, index: int, delta_bits: DeltaBits) -> int:
     element_count = len(shape.locate_slice(index)[0]) // shape.element_bytes
-    return DELTA_SALT_BYTES + count_delta_bytes(element_count) + AUTHENTICATION_TAG_BYTES
+    return DELTA_SALT_BYTES + count_delta_bytes(element_count, delta_bits) + AUTHENTICATION_TAG_BYTES
 
 
 class BlobCipher:

@@ -128,7 +128,7 @@ class ModelRoutes:
         self._config, self._slice_count = config, shape.slice_count
         # The expected size of a reply to a trainer or a relay.
         self.slice_bytes = (
-            count_delta_bytes(min(shape.slice_elements, shape.element_count))
+            count_delta_bytes(min(shape.slice_elements, shape.element_count), config.rounds.delta_bits)
             if config.is_masked
             else math.ceil(shape.length / shape.slice_count)
         )

@@ -152,7 +152,9 @@ class Distribution:
         name, table = self._config.members[index].name, SimpleNamespace(hashes=b"")
         self._members[index].pool.connect_sources(self._routes.plan_member_connections(name))
         if self._case.is_masked:
-            sizes = [count_encrypted_delta_bytes(self._header.size, item) for item in self._geometry.stripes]
+            sizes = [
+                count_encrypted_delta_bytes(self._header.size, item, 16) for item in self._geometry.stripes
+            ]
             reads = SliceReads(partial(ReadModelDelta, 1), sizes, lambda *_: None, asyncio.Event())
             asyncio.get_running_loop().call_later(self._case.table_seconds, reads.has_table.set)
             await fetch_deltas_when_computed(1, self._members[index], self._routes, name, reads, buffers)

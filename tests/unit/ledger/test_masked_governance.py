@@ -174,6 +174,12 @@ def test_no_two_steps_of_the_validators_lower_a_participants_threshold(scenario)
         assert tallies[TASK] == (VALIDATORS[:2], 5)
 
 
+def test_plaintext_task_has_no_delta_bits(scenario):
+    assert propose_changes(scenario, build_creation(scenario, "plain", TRAINERS, "plaintext"))
+    proposal = scenario.create_proposal(formats.SetPrivacy("plain", delta_bits=8))
+    scenario.assert_refused(proposal, InvalidInputError, "delta_bits.* without privacy")
+
+
 def test_plaintext_task_beside_a_masked_default_needs_its_participants(scenario):
     creation = build_creation(scenario, "plain", TRAINERS, "plaintext")
     assert not propose_changes(scenario, creation, approvers=VALIDATORS)

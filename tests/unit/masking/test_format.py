@@ -76,12 +76,13 @@ def test_square_sum_is_exact():
         assert sum_squares(values) == sum(value * value for value in values.tolist())
 
 
-def test_round_matches_the_specification():
+@pytest.mark.parametrize(("delta_bits", "max_code"), [(16, 32767), (8, 127)])
+def test_round_matches_the_specification(delta_bits, max_code):
     weights, sizes = [1, 2, 3, 50], (30_000, 40_000, 1_001)
     count, generator = sum(sizes), np.random.default_rng(0)
     parent = generator.normal(0, 0.02, count).astype(np.float32)
     parent[30_000], parent[69_999] = 4.5, -4
-    round_ = MaskedArithmetic(*create_config(weights, sizes), parent)
+    round_ = MaskedArithmetic(*create_config(weights, sizes, delta_bits=delta_bits), parent)
     bound, context, names = 0.01 * math.sqrt(count), round_.parameters.context, round_.names
     step, total, submissions = 50 * bound / 2**24, np.zeros(count, np.int64), {}
     for index, name in enumerate(names[1:], 1):
@@ -107,9 +108,15 @@ def test_round_matches_the_specification():
     expected = np.empty_like(parent)
     for row in (slice(*ends) for ends in pairwise([*range(0, count, 256), count])):
         values = total[row].astype(np.float32)
-        divisor = max(np.float32(1), abs(values).max() / np.float32(32767))
-        changes = np.trunc(values / divisor) * (divisor * np.float32(step / 55))
-        expected[row] = parent[row] + changes
+        divisor = max(np.float32(1), abs(values).max() / np.float32(max_code))
+        quotients, row_step = values / divisor, divisor * np.float32(step / 55)
+        codes = [
+            round(quotient)
+            if delta_bits == 8 and abs(value + quotient * row_step) >= row_step
+            else int(quotient)
+            for value, quotient in zip(parent[row], quotients, strict=True)
+        ]
+        expected[row] = parent[row] + np.array(codes, np.float32) * row_step
     assert abs(total).max() > 32767
     assert round_.compute_model(submissions).tobytes() == expected.tobytes()
 

@@ -135,7 +135,8 @@ def _describe_network(benchmark: Benchmark) -> dict[str, Any] | None:
     topology, genesis = benchmark.network.topology, benchmark.genesis
     update_bytes, model_bytes = genesis.update_length, len(benchmark.model.payload)
     if genesis.config.is_masked:
-        update_bytes, model_bytes = genesis.masked_shape.length, count_delta_bytes(genesis.spec.element_count)
+        update_bytes = genesis.masked_shape.length
+        model_bytes = count_delta_bytes(genesis.spec.element_count, genesis.config.rounds.delta_bits)
     return {
         "profile": msgspec.to_builtins(msgspec.structs.asdict(topology.profile)),
         "links": {host: asdict(link) for host, link in topology.links.items()},

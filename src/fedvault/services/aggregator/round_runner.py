@@ -182,7 +182,9 @@ class RoundRunner:
             parameters = self.coordinator.view.mask_parameters
             inputs = {item.member: item.masking for item in job.statements if item.masking}
             masks = verify_released_seeds(parameters, inputs, job.seeds)
-            return MaskedFormula(unclipped, masks, parameters.compute_mean_step(inputs))
+            return MaskedFormula(
+                unclipped, masks, parameters.compute_mean_step(inputs), parameters.delta_bits
+            )
         clipped = {
             key: value * item.clip_factor
             for (key, value), item in zip(unclipped.items(), job.decision.inputs, strict=True)

@@ -12,6 +12,7 @@ from fedvault.aggregation import kernels
 from fedvault.errors import RefusedError
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.blobs import Blob, get_parts
+from fedvault.formats.masking import DeltaBits
 from fedvault.formats.spec import AdapterSpec, build_masked_header
 from fedvault.formats.statements import ExclusionReason
 from fedvault.masking.layout import SliceLayout
@@ -57,13 +58,14 @@ class Formula(NamedTuple):
 class MaskedFormula(NamedTuple):
     """How a masked round's model follows from its inputs, each of which has the multiplier 1.
 
-    `masks` and `mean_step` are the arguments of `unmask_slice`. For one slice, `expanded_masks` may have the
-    sum of further masks.
+    `masks`, `mean_step` and `delta_bits` are the arguments of `unmask_slice`. For one slice, `expanded_masks`
+    may have the sum of further masks.
     """
 
     multipliers: Mapping[UpdateKey, float]
     masks: Sequence[Mask]
     mean_step: float
+    delta_bits: DeltaBits
     expanded_masks: Words | None = None
 
 
@@ -226,7 +228,9 @@ class Workspace:
         total = self._complete_sum(index, formula.multipliers)
         if formula.expanded_masks is not None:
             total = total + formula.expanded_masks
-        return unmask_slice(index, self._parents[index], total, formula.masks, formula.mean_step)
+        return unmask_slice(
+            index, self._parents[index], total, formula.masks, formula.mean_step, formula.delta_bits
+        )
 
     def compute_elements(self, index: int, formula: Formula) -> Array:
         parent = self._parents[index]

@@ -86,7 +86,8 @@ class _RelayedModel:
         """Only a reader with the key and the parent can verify a delta. It has other sources."""
         assert isinstance(self.header.size, PayloadShape)
         sources = self._routes.list_relay_sources(index, self._endpoint)
-        job = Job(1, count_encrypted_delta_bytes(self.header.size, index), lambda _: sources)
+        delta_bits = self._head.round_config.rounds.delta_bits
+        job = Job(1, count_encrypted_delta_bytes(self.header.size, index, delta_bits), lambda _: sources)
         read = await read_early(self._node.downloads, job, ReadModelDelta(self.header.round_id, index))
         self._node.counters["relay_received_bytes"] += len(read.body)
         return read.body
