@@ -2,7 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import replace
 
 import pytest
 
@@ -11,10 +10,10 @@ from fedvault.client import outcomes
 from fedvault.coordination import jobs
 from fedvault.errors import RefusedError
 from fedvault.formats.model_requests import ReadModelDelta
+from fedvault.services.aggregator import model_spool
 from fedvault.services.aggregator.distribution import ModelServer
-from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.storage.relay import Relay
-from fedvault.shards.cipher import count_encrypted_delta_bytes
+from fedvault.shards.cipher import BlobCipher, count_encrypted_delta_bytes
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout, write_small_layout
 from tests.support import independent_verifier
@@ -190,12 +189,10 @@ def test_member_without_the_parent_reads_the_whole_model(cluster, damage):
 def send_wrong_deltas():
     """They have a correct encryption, so only the slice's hash shows the fault."""
 
-    @wrap_method(RoundRunner, "list_published_slices")
-    def list_published_slices(original, runner):
+    @wrap_method(BlobCipher, "encrypt_delta")
+    def encrypt_delta(original, cipher, index, delta):
         record_fault()
-        return {
-            index: replace(item, delta=bytes(len(item.delta))) for index, item in original(runner).items()
-        }
+        return original(cipher, index, bytes(len(delta)))
 
 
 def refuse_deltas():
@@ -216,6 +213,22 @@ def test_faulty_aggregators_cost_only_time(cluster, behavior, faulty_count):
     with run_faulty(cluster, behavior, names), wait_during_round(cluster) as (number, result):
         assert result.result()[0].round_number == number
     assert ("read_shard" in list_request_kinds(cluster, number)) == (faulty_count == 4)
+
+
+def spool_slices():
+    model_spool.MAX_MEMORY_BYTES = 0
+
+    @wrap_method(model_spool._SpoolFile, "read_bytes")
+    def read_bytes(original, *arguments):
+        record_fault()
+        return original(*arguments)
+
+
+def test_aggregators_serve_deltas_shards_and_their_next_parent_from_the_disk(cluster):
+    with run_faulty(cluster, spool_slices, cluster.list_names("aggregator")):
+        for _ in range(2):
+            with wait_during_round(cluster) as (_, result):
+                assert 0.5 < result.result()[1] < MAX_DELTA_FRACTION
 
 
 def test_member_reads_from_the_holders_once_the_aggregators_have_lost_the_delta(cluster):

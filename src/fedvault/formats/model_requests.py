@@ -9,8 +9,14 @@ from fedvault.formats.round_ids import RoundScoped
 from fedvault.formats.statements import AttestedManifest, MemberSignature
 
 INITIAL_MODEL_PART_BYTES = 2**22
+MAX_SHARD_READ_BYTES = 2**23
 
 PartIndex: TypeAlias = Annotated[int, Meta(ge=0, le=1024)]
+
+
+def count_shard_read_slices(chunk_bytes: int) -> int:
+    """Return the most slices of one ReadModelShard. Both sides have its reply in memory."""
+    return max(1, MAX_SHARD_READ_BYTES // chunk_bytes)
 
 
 class StoreInitialModel(Struct, frozen=True, tag="store_initial_model"):

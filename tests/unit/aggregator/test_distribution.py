@@ -17,7 +17,7 @@ from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadM
 from fedvault.ledger.authorization import is_signed_by_aggregator
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks
 from fedvault.services import read_limits
-from fedvault.services.aggregator import distribution
+from fedvault.services.aggregator import distribution, model_spool
 from fedvault.shards.geometry import Geometry
 from tests.support.consortium import get_key
 from tests.support.ledger_scenario import Scenario
@@ -175,12 +175,29 @@ def test_waiting_request_of_a_former_reader_is_refused(aggregator, key_name, cha
 def test_holder_that_takes_no_reply_keeps_no_earlier_model_in_memory(aggregator):
     async def list_retained_rounds():
         async with start_tasks() as reads:
-            for _ in range(distribution.MAX_REPLIES_PER_HOLDER + 3):
+            for _ in range(distribution.MAX_REPLIES_PER_PEER + 3):
                 read = aggregator.create_shard_read(aggregator.node_keys[0])
                 reads.append(asyncio.create_task(aggregator.server.read_shard(*read)))
                 await asyncio.sleep(0)
                 aggregator.advance_round()
-            assert sum(read.done() for read in reads) == distribution.MAX_REPLIES_PER_HOLDER
+            assert sum(read.done() for read in reads) == distribution.MAX_REPLIES_PER_PEER
             return [number for number, buffer in enumerate(aggregator.buffers, 1) if buffer() is not None]
 
     assert asyncio.run(list_retained_rounds()) == list(aggregator.runners)
+
+
+def test_reader_that_takes_no_reply_gets_few_slices_from_the_disk(aggregator, monkeypatch, tmp_path):
+    monkeypatch.setattr(model_spool, "MAX_MEMORY_BYTES", 0)
+    monkeypatch.setattr(read_limits, "MAX_READS_PER_PERIOD", 100)
+    runner = aggregator.runners[number := aggregator.state.round.number]
+    chunks = model_spool.ModelSpool(tmp_path).store_bytes(runner.list_published_slices()[0].chunks)
+    runner.list_published_slices = lambda: {0: SimpleNamespace(chunks=chunks)}
+    identity = aggregator.config.identities[get_key("member-04", "client").public_key]
+
+    async def count_replies():
+        calls = (aggregator.server.read_slice(identity, ReadModelSlice(number, 0)) for _ in range(20))
+        async with start_tasks(*calls) as reads:
+            await asyncio.sleep(0)
+            return sum(read.done() for read in reads)
+
+    assert asyncio.run(count_replies()) == distribution.MAX_REPLIES_PER_PEER

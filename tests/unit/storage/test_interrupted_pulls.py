@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError, RefusedError, UnavailableError
+from fedvault.formats import model_requests
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Identity
 from fedvault.formats.model_requests import ModelTable, PullModelShard
@@ -128,6 +129,16 @@ def test_pulls_store_a_shard_that_no_single_request_can_read(has_early_reads, li
 def test_fast_link_needs_one_request_for_each_partition(has_early_reads):
     holder = repeat_pull(has_early_reads, 1e9)
     assert len(holder.pool.requests) == len(holder.routes.list_holder_sources(0))
+
+
+@pytest.mark.parametrize("has_early_reads", [False, True])
+def test_large_partition_is_read_once_in_windows(has_early_reads, monkeypatch):
+    monkeypatch.setattr(model_requests, "MAX_SHARD_READ_BYTES", 3 * Holder(1e9).pool.chunk_bytes)
+    windows = [
+        range(item.first_slice, item.end_slice) for item in repeat_pull(has_early_reads, 1e9).pool.requests
+    ]
+    assert max(map(len, windows)) == 3
+    assert sorted(index for window in windows for index in window) == list(range(40))
 
 
 def test_machine_that_trickles_an_early_read_does_not_hold_the_pull():

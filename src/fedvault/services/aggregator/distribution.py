@@ -9,18 +9,20 @@ from typing import TypeVar
 from fedvault.coordination.view import RoundView
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.config import Identity
-from fedvault.formats.encoding import Buffer, Tag
+from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import (
     GetModelTable,
     ModelTable,
     ReadModelDelta,
     ReadModelShard,
     ReadModelSlice,
+    count_shard_read_slices,
 )
 from fedvault.network.server import Reply
 from fedvault.remote.keyring import check_auditor_approval
 from fedvault.runtime.tasks import ConditionWaiters, run_with_timeout
 from fedvault.services.aggregator.context import AggregatorContext
+from fedvault.services.aggregator.model_spool import SpooledBytes
 from fedvault.services.aggregator.round_runner import RoundRunner
 from fedvault.services.aggregator.workspace import ModelSlice
 from fedvault.services.read_limits import ReadLimiter
@@ -31,8 +33,8 @@ from fedvault.transfers.model_routes import MAX_RELAYS_PER_MEMBER
 T = TypeVar("T")
 
 WAIT_SECONDS = 15.0
-# The unsent replies with a model's shard to one storage node. A further read waits.
-MAX_REPLIES_PER_HOLDER = 4
+# The unsent replies to one peer with a model's shard, or with a slice from the disk. A further read waits.
+MAX_REPLIES_PER_PEER = 4
 # A lying aggregator could otherwise have every node pull every shard over the others' links.
 MODELS_PER_PERMIT_PERIOD = 3
 PERMIT_PERIOD_SECONDS = 10.0
@@ -45,16 +47,14 @@ class ModelServer:
         self, context: AggregatorContext, runners: Mapping[int, RoundRunner], progress: ConditionWaiters
     ) -> None:
         self._context, self._runners, self._progress = context, runners, progress
-        self._reply_slots: defaultdict[bytes, asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(MAX_REPLIES_PER_HOLDER)
+        self._reply_slots: defaultdict[bytes | str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_REPLIES_PER_PEER)
         )
         # By auditor, so that each causes at most one query to the validators at a time.
         self._approval_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._period, self._limiter = 0.0, ReadLimiter()
         # By signer and round: the permits that have been used in this period.
         self._permits: defaultdict[tuple[str, int], set[tuple[int, bytes]]] = defaultdict(set)
-        # By round and the slice's row of the hash table, so that all replies share one copy.
-        self._encrypted_deltas: dict[int, dict[bytes, bytes]] = {}
 
     def _authorize_reader(self, peer: Identity, round_number: int) -> None:
         """An organization that has stopped being a reader within the round has its key, and may not relay."""
@@ -114,22 +114,9 @@ class ModelServer:
             round_number, get_slices, lambda runner: runner.may_compute(slices.start)
         )
 
-    async def _wait_for_chunks(self, round_number: int, slices: range) -> tuple[Geometry, list[memoryview]]:
+    async def _wait_for_chunks(self, round_number: int, slices: range) -> tuple[Geometry, list[SpooledBytes]]:
         view, results = await self._wait_for_slices(round_number, slices)
         return Geometry(view.model_header), [item.chunks for item in results]
-
-    async def _encrypt_delta(self, view: RoundView, index: int, result: ModelSlice) -> bytes:
-        context, header = self._context, view.model_header
-        if result.delta is None:
-            raise RefusedError(f"the model of round {header.round_id} has no delta", "not_found")
-        self._encrypted_deltas = {
-            number: self._encrypted_deltas.get(number, {}) for number in (*self._runners, header.round_number)
-        }
-        if result.row not in (deltas := self._encrypted_deltas[header.round_number]):
-            generation = view.model_key_generation
-            cipher = await context.keyring.wait_for_model_cipher(context.ledger, header, generation)
-            deltas[result.row] = cipher.encrypt_delta(index, result.delta)
-        return deltas[result.row]
 
     async def read_table(self, peer: Identity, request: GetModelTable) -> ModelTable | None:
         self._authorize_reader(peer, request.round_number)
@@ -148,19 +135,29 @@ class ModelServer:
         self._limiter.admit_read(peer.organization, subject, reader_count, 1)
         return table
 
-    async def read_slice(self, peer: Identity, request: ReadModelSlice) -> Reply:
-        self._authorize_reader(peer, request.round_number)
+    async def _wait_for_body(self, request: ReadModelSlice) -> tuple[SpooledBytes, int, int]:
+        """Return the bytes that start with the reply's body, its length, and that of the whole model."""
         slices = range(request.slice_index, request.slice_index + 1)
         view, (result,) = await self._wait_for_slices(request.round_number, slices)
         geometry = Geometry(view.model_header)
         size = geometry.data_shards * geometry.chunk_bytes
-        body: Buffer = result.chunks[:size]
-        if isinstance(request, ReadModelDelta):
-            body = b"" if request.is_probe else await self._encrypt_delta(view, request.slice_index, result)
+        if not isinstance(request, ReadModelDelta):
+            return result.chunks, size, size * geometry.stripe_count
+        if result.delta is None:
+            raise RefusedError(f"the model of round {request.round_id} has no delta", "not_found")
+        return result.delta, 0 if request.is_probe else len(result.delta), size * geometry.stripe_count
+
+    async def read_slice(self, peer: Identity, request: ReadModelSlice) -> Reply:
+        self._authorize_reader(peer, request.round_number)
+        source, size, model_bytes = await self._wait_for_body(request)
         await self._authorize_reply(peer, request.round_number)
-        model_bytes = size * geometry.stripe_count
-        self._limiter.admit_read(peer.organization, request.round_number, model_bytes, len(body))
-        return Reply(None, body)
+        self._limiter.admit_read(peer.organization, request.round_number, model_bytes, size)
+        if isinstance(source, memoryview) or not size:
+            return Reply(None, source[:size])
+        # Bytes from the disk are a copy, as in `read_shard`.
+        del source
+        async with acquire_reply_slot(self._reply_slots[peer.name]) as release:
+            return Reply(None, (await self._wait_for_body(request))[0][:size], release)
 
     def _charge_permit(self, signer: str, peer_key: bytes, request: ReadModelShard, shard_count: int) -> None:
         """A holder keeps its permits of earlier rounds, so they must not count against a later round."""
@@ -194,6 +191,8 @@ class ModelServer:
         geometry = (await self._wait_for_chunks(request.round_number, slices))[0]
         if request.shard_index >= geometry.shard_count:
             raise InvalidInputError(f"shard_index={request.shard_index} is not below {geometry.shard_count}")
+        if len(slices) > (max_count := count_shard_read_slices(geometry.chunk_bytes)):
+            raise InvalidInputError(f"the request has {len(slices)} slices, expected at most {max_count}")
         if signer is not None:
             self._charge_permit(signer, peer_key, request, geometry.shard_count)
         # Each permit has its own limit, so a lying aggregator cannot use up that of a correct holder.
@@ -205,6 +204,6 @@ class ModelServer:
         # that waits for a slot references no chunk, because it can outlast any number of rounds.
         async with acquire_reply_slot(self._reply_slots[peer_key]) as release:
             _, stripes = await self._wait_for_chunks(request.round_number, slices)
-        return Reply(
-            None, b"".join(geometry.get_chunk(chunks, request.shard_index) for chunks in stripes), release
-        )
+            start = request.shard_index * geometry.chunk_bytes
+            body = b"".join(chunks[start : start + geometry.chunk_bytes] for chunks in stripes)
+        return Reply(None, body, release)

@@ -5,6 +5,7 @@ import logging
 import math
 import time
 from collections.abc import Mapping
+from dataclasses import replace
 from itertools import chain
 
 from fedvault.aggregation.outcome import get_multiplier
@@ -28,6 +29,7 @@ from fedvault.remote.transfers import TIMER_RESOLUTION_SECONDS
 from fedvault.runtime.tasks import ConditionWaiters, gather_all, open_task_group, wait_at_most
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.input_reader import InputReader
+from fedvault.services.aggregator.model_spool import ModelSpool
 from fedvault.services.aggregator.parents import ParentLoader
 from fedvault.services.aggregator.publication import ModelPublisher
 from fedvault.services.aggregator.round_workers import RoundWorkers
@@ -66,6 +68,7 @@ class RoundRunner:
         self._inputs = InputReader(context, self.workspace)
         # The computed slices, by decision digest and partition.
         self._results: dict[tuple[bytes, range], list[ModelSlice]] = {}
+        self._spool = ModelSpool(context.data_directory)
         self._tasks: dict[jobs.Job, asyncio.Task[None]] = {}
         self._is_changed = asyncio.Event()
         self._publisher = ModelPublisher(context, self.coordinator, progress, self._is_changed.set)
@@ -107,6 +110,7 @@ class RoundRunner:
     def release_slices(self) -> None:
         """The traceback of a cancelled call can keep this object until the cycle collector runs."""
         self._results.clear()
+        self._spool.close()
 
     def may_compute(self, slice_index: int) -> bool:
         """Return whether a request for the slice should wait, because the round may yet produce it."""
@@ -191,12 +195,21 @@ class RoundRunner:
         }
         return Formula(clipped, compute_divisor(unclipped.values()), job.decision.rule == "trimmed_mean")
 
+    async def _compute_slice(
+        self, index: int, cipher: BlobCipher, formula: Formula | MaskedFormula
+    ) -> ModelSlice:
+        result, store_bytes = (
+            await self.workspace.compute_slice(index, cipher, formula),
+            self._spool.store_bytes,
+        )
+        return replace(
+            result, chunks=store_bytes(result.chunks), delta=result.delta and store_bytes(result.delta)
+        )
+
     async def _compute_partition(self, job: jobs.ComputePartition) -> None:
         await self._parent.load_slices(job.slices, self.coordinator.view)
         cipher, formula = await self._wait_for_model_cipher(), self._create_formula(job)
-        results = await gather_all(
-            self.workspace.compute_slice(index, cipher, formula) for index in job.slices
-        )
+        results = await gather_all(self._compute_slice(index, cipher, formula) for index in job.slices)
         # Each revocation in a complete round outdates a candidate.
         self._results = {key: item for key, item in self._results.items() if key[0] == job.decision_digest}
         self._results[job.decision_digest, job.slices] = results

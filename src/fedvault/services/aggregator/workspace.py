@@ -20,6 +20,7 @@ from fedvault.masking.projection import project_each_slice
 from fedvault.masking.seeds import Mask
 from fedvault.masking.streams import Words, add_masks
 from fedvault.masking.sums import UnmaskedSlice, unmask_slice
+from fedvault.services.aggregator.model_spool import SpooledBytes
 from fedvault.services.aggregator.slice_store import SliceStore
 from fedvault.services.aggregator.slice_sums import MaskedSliceSum, SliceSum, Term
 from fedvault.services.aggregator.slice_sums import UpdateKey as UpdateKey
@@ -37,13 +38,13 @@ MAX_UPDATES_PER_PASS = 16
 class ModelSlice:
     """A computed slice. `chunks` has all its chunks in shard order, and `row` its row of the hash table.
 
-    In a masked round, `delta` is the slice's encoded change of the parent, in plaintext, and `square_sum` is
-    that of its unmasked sum.
+    In a masked round, `delta` is the slice's encrypted change of the parent, and `square_sum` is that of
+    its unmasked sum.
     """
 
-    chunks: memoryview
+    chunks: SpooledBytes
     row: bytes
-    delta: bytes | None = None
+    delta: SpooledBytes | None = None
     square_sum: int = 0
 
 
@@ -249,7 +250,8 @@ class Workspace:
     def compute_slice(self, index: int, cipher: BlobCipher, formula: Formula | MaskedFormula) -> ModelSlice:
         if isinstance(formula, MaskedFormula):
             unmasked = self.unmask_sum(index, formula)
-            elements, delta, square_sum = unmasked.elements, unmasked.delta, unmasked.square_sum
+            elements, square_sum = unmasked.elements, unmasked.square_sum
+            delta = memoryview(cipher.encrypt_delta(index, unmasked.delta))
         else:
             elements, delta, square_sum = self.compute_elements(index, formula), None, 0
         geometry, data = cipher.geometry, elements.view(np.uint8).data

@@ -4,13 +4,12 @@ import asyncio
 from collections.abc import Coroutine, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import partial
 from typing import Any
 
 from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.blobs import BlobHeader, Receipt, ReceiptClaim
 from fedvault.formats.config import Endpoint, Identity
-from fedvault.formats.model_requests import PullModelShard, ReadModelShard
+from fedvault.formats.model_requests import PullModelShard, ReadModelShard, count_shard_read_slices
 from fedvault.formats.statements import MemberSignature
 from fedvault.remote.new_models import EarlyRead, check_early_read, read_body, read_early, start_fetch
 from fedvault.remote.transfers import compute_transfer_timeout
@@ -46,6 +45,11 @@ class _Pull:
         raise RefusedError("the round has ended with another holder of the shard", "round_closed")
 
 
+def _split_partition(header: BlobHeader, slices: range) -> list[range]:
+    count = count_shard_read_slices(Geometry(header).chunk_bytes)
+    return [slices[start : start + count] for start in range(0, len(slices), count)]
+
+
 async def _finish_reads(reads: Iterable[Coroutine[Any, Any, None]]) -> None:
     """Raise the first FedvaultError only once all `reads` have ended, so that the others keep their bytes."""
     errors = []
@@ -64,8 +68,8 @@ class ModelPulls:
 
     A default holder reads its shard from the decision on, and the first request only has to verify it.
 
-    A partition is read in one request, which continues while it advances: the bytes of an abandoned body
-    still fill a slow link. Once that is interrupted or overdue, the partition is also read by chunk, so a
+    A window of a partition is one request, which continues while it advances: the bytes of an abandoned body
+    still fill a slow link. Once that is interrupted or overdue, the window is also read by chunk, so a
     machine that trickles cannot hold it. A pull that fails leaves its chunks to the next one.
     """
 
@@ -73,9 +77,9 @@ class ModelPulls:
         self._node, self._uploads = node, uploads
         self._pulls: dict[ReceiptClaim, _Pull] = {}
         self._round_waiters = ConditionWaiters()
-        # By the model's header, the shard index and the partition's slices.
+        # By the model's header, the shard index and the slices of a partition's first window.
         self._early_reads: dict[tuple[BlobHeader, int, range], asyncio.Future[EarlyRead | None]] = {}
-        # The models of which the read of a whole partition was overdue or has lost its connections.
+        # The models of which the read of a whole window was overdue or has lost its connections.
         self._interrupted_headers: set[BlobHeader] = set()
         # The verified chunks of each failed pull, by slice.
         self._retained_chunks: dict[ReceiptClaim, dict[int, bytes]] = {}
@@ -90,7 +94,7 @@ class ModelPulls:
             await self._round_waiters.wait_until(lambda: not self._is_current(header), None)
             raise RefusedError(f"round {header.round_id} has ended", "round_closed")
 
-        async def read_partition(slices: range, machines: list[Source]) -> EarlyRead:
+        async def read_window(slices: range, machines: list[Source]) -> EarlyRead:
             request = ReadModelShard(header.round_id, shard_index, slices.start, slices.stop, None)
             job = Job(1, len(slices) * chunk_bytes, lambda _: machines)
             try:
@@ -103,8 +107,9 @@ class ModelPulls:
         for slices, machines in routes.list_holder_sources(
             shard_index, node.downloads.pool.get_round_trip
         ).items():
-            read = start_fetch(node.start_task, read_partition(slices, machines))
-            self._early_reads[header, shard_index, slices] = read
+            window = _split_partition(header, slices)[0]
+            read = start_fetch(node.start_task, read_window(window, machines))
+            self._early_reads[header, shard_index, window] = read
 
     def discard_early_reads(self) -> None:
         """Drop those of ended rounds, whose models have other holders, their chunks and their pulls."""
@@ -173,7 +178,7 @@ class ModelPulls:
         wait_seconds = compute_transfer_timeout(byte_count) if is_split else 0.0
         return await downloads.fetch_one(Job(1, byte_count, list_sources, wait_seconds=wait_seconds), fetch)
 
-    async def _read_partition(
+    async def _read_window(
         self,
         pull: _Pull,
         table: VerifiedTable,
@@ -222,6 +227,11 @@ class ModelPulls:
         self, pull: _Pull, table: VerifiedTable, claim: ReceiptClaim, shard: memoryview
     ) -> Receipt:
         node, shard_index, geometry = self._node, claim.shard_index, Geometry(table.blob.header)
+
+        async def read_partition(slices: range, machines: list[Source]) -> None:
+            for window in _split_partition(table.blob.header, slices):
+                await self._read_window(pull, table, shard_index, shard, window, machines)
+
         try:
             for index, chunk in self._retained_chunks.pop(claim, {}).items():
                 geometry.get_chunk(shard, index)[:] = chunk
@@ -230,8 +240,7 @@ class ModelPulls:
             routes = ModelRoutes(
                 node.genesis, head.config, head.state.absent_aggregators, head.state.overdue_count
             )
-            read = partial(self._read_partition, pull, table, shard_index, shard)
-            reads = (read(*item) for item in routes.list_holder_sources(shard_index).items())
+            reads = (read_partition(*item) for item in routes.list_holder_sources(shard_index).items())
             await wait_for_first(_finish_reads(reads), pull.fail_when_obsolete())
         except BaseException:
             self._retained_chunks[claim] = {
