@@ -15,6 +15,7 @@ from fedvault.adapters.messages import prefix_errors
 from fedvault.adapters.sources import read_header
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Tag, compute_digest
+from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.spec import AdapterSpec
 
 # Fields of the spec's adapter_config, because a new field of AdapterSpec would change version 1 digests.
@@ -155,6 +156,8 @@ def get_base_config(spec: AdapterSpec) -> BaseConfig | None:
 
 
 def describe_base_model(spec: AdapterSpec) -> str:
+    if get_model_format(spec).kind != "peft":
+        return "none, because the whole model is trained"
     digest = get_base_digest(spec)
     return f"{get_base_name(spec)[0] or 'unnamed'}, {f'digest {digest}' if digest else 'not pinned'}"
 

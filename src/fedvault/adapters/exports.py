@@ -6,16 +6,20 @@ from collections.abc import Iterator, Mapping
 import numpy as np
 
 from fedvault.adapters.constants import decompress_constant
-from fedvault.adapters.payload import Array, PayloadBytes, PayloadLayout, get_dtype
+from fedvault.adapters.payload import Array, PayloadBytes, PayloadLayout, get_dtype, iterate_parts
 from fedvault.adapters.sources import BLOCK_ELEMENTS
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.model_formats import FILE_DTYPES, ModelFormat, get_model_format
 from fedvault.formats.spec import AdapterSpec, encode_header
 
-# The key of a saved model's metadata that has its fingerprint, which its rounded values cannot give.
-FINGERPRINT_KEY = "fedvault_fingerprint"
+# The keys of a saved model's metadata. Its rounded values do not give its fingerprint.
+FINGERPRINT_KEY, TASK_KEY = "fedvault_fingerprint", "fedvault_task"
 # The largest finite value of each dtype.
 _MAX_VALUES = {"float32": (2 - 2**-23) * 2.0**127, "float16": 65504.0, "bfloat16": (2 - 2**-7) * 2.0**127}
+
+
+def format_metadata(fingerprint: str, task: str) -> dict[str, str]:
+    return {FINGERPRINT_KEY: fingerprint, TASK_KEY: task}
 
 
 def decode_values(values: Array, name: str, model_format: ModelFormat, dtype: str = "float32") -> Array:
@@ -39,28 +43,50 @@ def decode_tensors(spec: AdapterSpec, tensors: Mapping[str, Array]) -> dict[str,
     return dict(sorted(decoded.items()))
 
 
+def is_saved_parent(spec: AdapterSpec, update: PayloadBytes, parent: PayloadBytes) -> bool:
+    """Return whether `update` is what saving the payload `parent` and reading it again gives."""
+    model_format, layout = get_model_format(spec), PayloadLayout(spec, "float32")
+    if model_format.is_payload_saved or not layout.matches(update):
+        return False
+    return all(
+        np.array_equal(
+            decode_values(values, name, model_format),
+            decode_values(expected, name, model_format, model_format.dtypes.get(name, model_format.dtype)),
+        )
+        for name, _, start, end in layout.ranges
+        for values, expected in zip(
+            *(_iterate_values(item, layout, start, end) for item in (update, parent)), strict=True
+        )
+    )
+
+
+def _iterate_values(payload: PayloadBytes, layout: PayloadLayout, start: int, end: int) -> Iterator[Array]:
+    for first in range(start, end, BLOCK_ELEMENTS):
+        offsets = (len(layout.header) + 4 * index for index in (first, min(first + BLOCK_ELEMENTS, end)))
+        yield np.frombuffer(payload[slice(*offsets)], "<f4")
+
+
 def iterate_weights_file(
-    payload: PayloadBytes, spec: AdapterSpec, fingerprint: str | None = None, *, is_cast: bool = True
+    payload: PayloadBytes, spec: AdapterSpec, metadata: Mapping[str, str] | None = None
 ) -> Iterator[Buffer]:
     """Yield the safetensors file of a float32 `payload`, in parts of a few megabytes.
 
-    With `is_cast`, the tensors have the dtypes of model 0. `fingerprint` is recorded in the metadata.
+    It is the payload itself if the format allows. Otherwise it has `metadata` and the dtypes of model 0.
     """
-    model_format, block_bytes = get_model_format(spec), 4 * BLOCK_ELEMENTS
+    model_format = get_model_format(spec)
     if model_format.is_payload_saved:
-        yield from (payload[start : start + block_bytes] for start in range(0, len(payload), block_bytes))
+        yield from iterate_parts(payload)
         return
     layout, constants = PayloadLayout(spec, "float32"), model_format.map_constants()
     ranges = {item[0]: item for item in layout.ranges}
     ranges |= {name: ranges[item.target] for name, item in model_format.aliases.items() if item.is_stored}
     entries = {name: (constant.dtype, constant.shape) for name, constant in constants.items()}
     for name, (target, shape, _, _) in ranges.items():
-        entries[name] = model_format.dtypes.get(target, model_format.dtype) if is_cast else "float32", shape
+        entries[name] = model_format.dtypes.get(target, model_format.dtype), shape
     # With the widest dtypes first, each tensor is aligned to its element size.
     names = sorted(entries, key=lambda name: (-FILE_DTYPES[entries[name][0]][1], name))
-    metadata = {name: item.target for name, item in model_format.aliases.items() if not item.is_stored}
-    metadata |= {"format": "pt"} | ({FINGERPRINT_KEY: fingerprint} if fingerprint else {})
-    header, offset = dict[str, object](__metadata__=metadata), 0
+    ties = {name: item.target for name, item in model_format.aliases.items() if not item.is_stored}
+    header, offset = dict[str, object](__metadata__={**ties, "format": "pt", **(metadata or {})}), 0
     for name in names:
         (code, element_bytes), shape = FILE_DTYPES[entries[name][0]], entries[name][1]
         offsets = offset, (offset := offset + math.prod(shape) * element_bytes)
@@ -70,8 +96,6 @@ def iterate_weights_file(
         if name in constants:
             yield decompress_constant(constants[name]).reshape(-1).view(np.uint8).data
             continue
-        target, _, first, end = ranges[name]
-        start_offset, end_offset = (len(layout.header) + 4 * index for index in (first, end))
-        for start in range(start_offset, end_offset, block_bytes):
-            values = np.frombuffer(payload[start : min(start + block_bytes, end_offset)], "<f4")
+        target, _, start, end = ranges[name]
+        for values in _iterate_values(payload, layout, start, end):
             yield decode_values(values, target, model_format, entries[name][0]).view(np.uint8).data

@@ -37,6 +37,8 @@ _STATISTIC_SUFFIXES = {
     ".var": ".mean",
     "/var": "/mean",
 }
+# Many published checkpoints have these buffers, which current versions of Transformers no longer save.
+_COMPUTED_BUFFER_NAME = re.compile(r"(attn|attention)\.(masked_)?bias$|rotary_emb\.inv_freq$")
 _EMBEDDING_NAME = re.compile(r"emb(?!ed_out)|wte|shared")
 _HEAD_NAME = re.compile(r"(head|decoder|out|output|output_layer|output_projection)\.weight$")
 
@@ -49,6 +51,8 @@ def _is_constant(name: str, source: TensorSource, kind: ModelKind) -> bool:
         return True
     if kind == "peft":
         return False
+    if _COMPUTED_BUFFER_NAME.search(name) and (name.endswith("inv_freq") or len(source.shape) in (0, 4)):
+        return True
     if 0 in source.shape:
         return not name.endswith("weight")
     non_finite_blocks = (block for block in iterate_blocks(source) if not is_finite(block))

@@ -98,7 +98,10 @@ def _suggest_model_fix(missing: set[str], unexpected: set[str], sources: Sources
         len(sources[name].shape) == 2 and sources[name].shape in shapes for name in unexpected
     ):
         return "If model 0 ties these weights to others, they were untied: tie them before training"
-    return "Train the global model with the class that wrote model 0, and save its whole state dict"
+    return (
+        "Train the global model with the class that wrote model 0, and save its whole state dict. If model 0 "
+        "is a published checkpoint, which may have other names, create it with that class's save_pretrained"
+    )
 
 
 def check_names_and_shapes(sources: Sources, spec: AdapterSpec) -> None:

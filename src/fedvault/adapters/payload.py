@@ -3,6 +3,7 @@
 import math
 import os
 import weakref
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Protocol, TypeAlias
 
@@ -21,6 +22,8 @@ from fedvault.formats.spec import (
 )
 
 Array: TypeAlias = NDArray[Any]
+
+PART_BYTES = 2**22
 
 
 def get_dtype(name: str) -> np.dtype[Any]:
@@ -47,6 +50,10 @@ class PayloadBytes(Protocol):
     def __len__(self) -> int: ...
 
     def __getitem__(self, offsets: slice, /) -> Buffer: ...
+
+
+def iterate_parts(payload: PayloadBytes) -> Iterator[Buffer]:
+    return (payload[start : start + PART_BYTES] for start in range(0, len(payload), PART_BYTES))
 
 
 class PayloadFile:

@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import re
 import sys
 from collections.abc import Mapping
 from contextlib import suppress
@@ -23,6 +24,7 @@ from fedvault.adapters.checkpoints import (
 )
 from fedvault.adapters.config import check_config, check_initial_config, check_initial_ranks, read_config
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE, find_adapter_directory, is_adapter_path
+from fedvault.adapters.exports import FINGERPRINT_KEY
 from fedvault.adapters.format_inference import infer_model_format
 from fedvault.adapters.messages import prefix_errors
 from fedvault.adapters.payload import PayloadLayout
@@ -92,6 +94,18 @@ def open_model_files(path: str | os.PathLike[str], kind: ModelKind) -> Checkpoin
         directory = find_adapter_directory(Path(path))
     with prefix_errors(weights_path := directory / WEIGHTS_FILE):
         return Checkpoint(weights_path, directory, *open_tensor_file(weights_path))
+
+
+def read_saved_fingerprint(parent: object, spec: AdapterSpec) -> bytes | None:
+    """Return the fingerprint that `save_adapter` has recorded, if `parent` is the path of such a model.
+
+    Its values may be rounded, so they are not the model's payload, and cannot replace it.
+    """
+    if isinstance(parent, str | os.PathLike):
+        metadata = open_model_files(parent, get_model_format(spec).kind).metadata
+        if re.fullmatch(r"[0-9a-f]{64}", text := str(metadata.get(FINGERPRINT_KEY))):
+            return bytes.fromhex(text)
+    return None
 
 
 def _check_config_file(directory: Path, spec: AdapterSpec) -> None:

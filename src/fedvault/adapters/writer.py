@@ -3,7 +3,7 @@
 import errno
 import json
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -11,10 +11,11 @@ from pathlib import Path
 from fedvault.adapters.base_model import replace_base_digest
 from fedvault.adapters.checkpoints import CHECKPOINT_FILE, INDEX_FILE, list_shards
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE
-from fedvault.adapters.exports import iterate_weights_file
+from fedvault.adapters.exports import format_metadata, iterate_weights_file
 from fedvault.adapters.messages import prefix_errors
 from fedvault.adapters.payload import PayloadBytes
-from fedvault.errors import DurabilityError, InvalidInputError, UnavailableError
+from fedvault.adapters.reader import open_model_files
+from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError, UnavailableError
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.model_formats import ModelFormat, get_model_format, replace_model_format
 from fedvault.formats.spec import AdapterSpec
@@ -47,7 +48,7 @@ def get_weights_name(spec: AdapterSpec) -> str:
     return WEIGHTS_FILE if get_model_format(spec).kind == "peft" else CHECKPOINT_FILE
 
 
-def has_content(path: Path, parts: Iterable[Buffer]) -> bool:
+def _has_content(path: Path, parts: Iterable[Buffer]) -> bool:
     """Return whether `path` is a file with exactly the bytes of `parts`."""
     if not path.is_file():
         return False
@@ -57,7 +58,22 @@ def has_content(path: Path, parts: Iterable[Buffer]) -> bool:
 
 def has_saved_config(directory: Path, spec: AdapterSpec) -> bool:
     """Return whether `directory` has the config files that `save_adapter` writes for `spec`."""
-    return all(has_content(directory / name, [data]) for name, data in _encode_config_files(spec).items())
+    return all(_has_content(directory / name, [data]) for name, data in _encode_config_files(spec).items())
+
+
+def check_saved_model(
+    path: Path, payload: PayloadBytes, spec: AdapterSpec, fingerprint: str, task: str
+) -> None:
+    """Raise IntegrityError unless `path` has the weights and configs of the model with `payload`."""
+    files = open_model_files(path, get_model_format(spec).kind)
+    if not _has_content(
+        files.location, iterate_weights_file(payload, spec, format_metadata(fingerprint, task))
+    ):
+        raise IntegrityError(
+            f"{files.location} is not the file that `model get` writes for model {fingerprint}"
+        )
+    if not has_saved_config(files.location.parent, spec):
+        raise IntegrityError(f"a config file beside {files.location} is missing, or differs from the task's")
 
 
 def _is_written_card(path: Path) -> bool:
@@ -77,7 +93,7 @@ def _replace_model(directory: Path, files: Files, weights_name: str) -> None:
             if name == CARD_FILE:
                 is_kept = os.path.lexists(card_path) and not has_earlier_card
             else:
-                is_kept = name != weights_name and has_content(directory / name, parts())
+                is_kept = name != weights_name and _has_content(directory / name, parts())
             if not is_kept:
                 write_file(temporary / name, iter(parts()))
                 names.append(name)
@@ -112,18 +128,18 @@ def save_adapter(
     payload: PayloadBytes,
     spec: AdapterSpec,
     card: str | None = None,
-    fingerprint: str | None = None,
+    metadata: Mapping[str, str] | None = None,
 ) -> None:
     """Write a model's `payload` for the library that wrote model 0, whole or not at all.
 
     `output` becomes a directory, or for a state dict one file if it ends in ".safetensors". In an existing
     directory, an earlier model and its `card` are replaced. Every other file is kept, including a README.md
-    from another source. A weights file that is not the payload itself records `fingerprint`.
+    from another source. A weights file that is not the payload itself has `metadata`.
     Raises InvalidInputError if the path is not writable, and UnavailableError if an fsync fails.
     """
     path, weights_name = Path(output), get_weights_name(spec)
     files: Files = {name: partial(list, [data]) for name, data in _encode_config_files(spec).items()}
-    files[weights_name] = partial(iterate_weights_file, payload, spec, fingerprint)
+    files[weights_name] = partial(iterate_weights_file, payload, spec, metadata)
     if card is not None:
         files[CARD_FILE] = lambda: [b"%s\n%s\n" % (card.encode(), CARD_MARKER)]
     try:

@@ -6,6 +6,8 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
+from fedvault.adapters.payload import PayloadFile
+from fedvault.adapters.writer import check_saved_model
 from fedvault.audit import bundle
 from fedvault.audit.anchors import compute_anchor_version, verify_trust_root
 from fedvault.audit.audit_proofs import add_audits
@@ -18,6 +20,7 @@ from fedvault.audit.reports import EventReport, LedgerReport, Report, RoundsRepo
 from fedvault.audit.retractions import create_rounds_report
 from fedvault.audit.rounds import describe_round, list_payloads, verify_round
 from fedvault.errors import InvalidInputError
+from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import Block, EpochProof
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import get_record_kind
@@ -83,8 +86,22 @@ def derive_rounds(directory: Path, genesis: Genesis, proof: bundle.BundleProof) 
     return rounds
 
 
+def _compare_saved_model(directory: Path, genesis: Genesis, ended: EndedRound, saved_model: Path) -> None:
+    if (fingerprint := list_payloads(ended).get((ended.state.number, MODEL_MEMBER))) is None:
+        raise InvalidInputError(f"--model: the bundle has no model of its last round, {ended.state.number}")
+    payload, spec = (
+        PayloadFile(directory / bundle.get_payload_name(fingerprint)),
+        genesis.get_definition(ended.config).spec,
+    )
+    check_saved_model(saved_model, payload, spec, fingerprint.hex(), ended.config.task.name)
+
+
 def _verify_rounds(
-    directory: Path, genesis: Genesis, proof: bundle.BundleProof, worker_count: int | None
+    directory: Path,
+    genesis: Genesis,
+    proof: bundle.BundleProof,
+    worker_count: int | None,
+    saved_model: Path | None,
 ) -> RoundsReport:
     rounds = derive_rounds(directory, genesis, proof)
     if compute_anchor_version(genesis, proof.anchor) == 2:
@@ -95,6 +112,8 @@ def _verify_rounds(
     with limit_blas_threads(), Workers(round_bytes, worker_count) as workers:
         measurer = BundleMeasurer(genesis.get_definition(rounds[0].config), directory, workers)
         reports = [verify_round(genesis, ended, measurer.measure_updates) for ended in rounds]
+    if saved_model:
+        _compare_saved_model(directory, genesis, rounds[-1], saved_model)
     return create_rounds_report(genesis, proof, rounds, reports)
 
 
@@ -130,11 +149,20 @@ def _verify_ledger(directory: Path, genesis: Genesis, proof: bundle.BundleProof)
 
 
 def verify_export(
-    path: Path, genesis: Genesis, worker_count: int | None = None, trusted_epochs: Sequence[EpochProof] = ()
+    path: Path,
+    genesis: Genesis,
+    worker_count: int | None = None,
+    trusted_epochs: Sequence[EpochProof] = (),
+    saved_model: Path | None = None,
 ) -> Report:
-    """Verify a bundle directory or a record file. Raise CheckError, which names the check that failed."""
+    """Verify a bundle directory or a record file. Raise CheckError, which names the check that failed.
+
+    Raise IntegrityError unless `saved_model` is the model of the bundle's last round.
+    """
     if not path.exists():
         raise InvalidInputError(f"{path} does not exist")
+    if saved_model and not any(path.glob(f"{bundle.PAYLOAD_DIRECTORY_NAME}/*")):
+        raise InvalidInputError(f"--model: {path} has no payloads, expected a whole bundle of rounds")
     if not path.is_dir():
         return verify_record_file(path, genesis, trusted_epochs)
     proof = bundle.read_versioned_file(path / bundle.PROOF_FILE_NAME, bundle.BUNDLE_MAGIC, bundle.BundleProof)
@@ -145,4 +173,4 @@ def verify_export(
         raise CheckError(Check.FORMAT, f"an export of kind {proof.kind!r} has `audit_proofs`, expected none")
     if proof.kind == "ledger":
         return _verify_ledger(path, genesis, proof)
-    return _verify_rounds(path, genesis, proof, worker_count)
+    return _verify_rounds(path, genesis, proof, worker_count, saved_model)

@@ -11,6 +11,7 @@ from fedvault.cli.output import print_progress
 from fedvault.errors import InvalidInputError
 
 if TYPE_CHECKING:
+    from fedvault.adapters.payload import PayloadBytes
     from fedvault.formats.spec import AdapterSpec
 
 base_model_option = click.option(
@@ -24,28 +25,32 @@ def model_options(function: F) -> F:
     function = click.option("--layout", type=INPUT_FILE, help="Generate model 0 from a layout file.")(
         function
     )
-    return click.option("--model", type=PATH, metavar="ADAPTER_DIR", help="Model 0: a PEFT adapter.")(
-        function
-    )
+    return click.option(
+        "--model",
+        type=PATH,
+        metavar="PATH",
+        help="Model 0: a PEFT adapter, a Transformers checkpoint or a safetensors file.",
+    )(function)
 
 
 def load_initial_model(
-    model: Path | None, layout: Path | None, max_layout_elements: int | None = None
-) -> "tuple[AdapterSpec, memoryview]":
+    model: Path | None, layout: Path | None, max_element_count: int | None = None
+) -> "tuple[AdapterSpec, PayloadBytes]":
     """Return the adapter spec and model 0's payload."""
-    from fedvault.adapters.reader import create_spec
-    from fedvault.local_cluster.synthetic import MAX_LAYOUT_ELEMENTS, load_layout
+    from fedvault.adapters.reader import open_initial_model
+    from fedvault.formats.spec import MAX_MODEL_ELEMENTS
+    from fedvault.local_cluster.synthetic import load_layout
 
     if (model is None) == (layout is None):
         raise click.UsageError("expected exactly one of --model and --layout")
     if model is not None:
-        return create_spec(model)
-    return load_layout(layout, max_element_count=max_layout_elements or MAX_LAYOUT_ELEMENTS)
+        return open_initial_model(model, max_element_count or MAX_MODEL_ELEMENTS)
+    return load_layout(layout, max_element_count=max_element_count or MAX_MODEL_ELEMENTS)
 
 
 def load_pinned_model(
-    model: Path | None, layout: Path | None, base_model: str | None, max_layout_elements: int | None = None
-) -> "tuple[AdapterSpec, memoryview]":
+    model: Path | None, layout: Path | None, base_model: str | None, max_element_count: int | None = None
+) -> "tuple[AdapterSpec, PayloadBytes]":
     """Like load_initial_model, but the spec pins the base model if its checkpoint is on this machine.
 
     Otherwise a saved model keeps the pin of its task, which only `base_model` can change.
@@ -53,8 +58,13 @@ def load_pinned_model(
     from fedvault.adapters import base_model as checkpoints
     from fedvault.adapters.base_config import read_base_config
     from fedvault.client.model_card import read_card_base_config, read_card_base_digest
+    from fedvault.formats.model_formats import get_model_format
 
-    spec, payload = load_initial_model(model, layout, max_layout_elements)
+    spec, payload = load_initial_model(model, layout, max_element_count)
+    if get_model_format(spec).kind != "peft":
+        if base_model is not None:
+            raise InvalidInputError(f"--base-model is for a PEFT adapter, but {model} is a whole model")
+        return spec, payload
     name, revision = checkpoints.get_base_name(spec)
     if name and (name.startswith(("/", ".", "~")) or os.path.isdir(name)):
         print_progress(

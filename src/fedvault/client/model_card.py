@@ -8,8 +8,12 @@ from typing import TYPE_CHECKING
 
 from fedvault.adapters.base_config import BaseConfig
 from fedvault.adapters.base_model import get_base_config, get_base_digest, get_base_name
-from fedvault.adapters.directory import find_adapter_directory
+from fedvault.adapters.checkpoints import CHECKPOINT_FILE, open_checkpoint
+from fedvault.adapters.directory import find_adapter_directory, is_adapter_path
+from fedvault.adapters.exports import TASK_KEY
 from fedvault.adapters.writer import CARD_FILE
+from fedvault.errors import InvalidInputError
+from fedvault.formats.model_formats import get_model_format
 from fedvault.runtime.dates import format_time
 
 if TYPE_CHECKING:
@@ -17,8 +21,7 @@ if TYPE_CHECKING:
 
 _TEMPLATE = """\
 ---
-library_name: peft
-tags: [fedvault, lora]
+{front_matter}
 ---
 
 # Model {number} of the task `{task}`
@@ -31,7 +34,7 @@ tags: [fedvault, lora]
 
 This file proves nothing by itself. Run the commands in this directory.
 
-A participant or auditor compares both adapter files with the ledger, and learns of every later rollback,
+A participant or auditor compares the model's files with the ledger, and learns of every later rollback,
 revocation and dispute:
 
 ```sh
@@ -40,13 +43,21 @@ fedvault model verify . --round {number} --task {task} --home HOME
 
 Anyone else needs the genesis file, and the bundle that an auditor writes with
 `fedvault audit export --round {number} --task {task} --output BUNDLE`. The first command recomputes the model
-offline. Both must print the fingerprint above. Use `b3sum` as the second for a model of release 0.1.
+offline. {offline_check}
+"""
+_PAYLOAD_CHECK = """\
+Both must print the fingerprint above. Use `b3sum` as the second for a model of release 0.1.
 
 ```sh
 fedvault audit verify BUNDLE --genesis GENESIS_FILE
 fedvault fingerprint adapter_model.safetensors
-```
-"""
+```"""
+_EXPORT_CHECK = """\
+It must print the fingerprint above, and also compares the files here with that model.
+
+```sh
+fedvault audit verify BUNDLE --genesis GENESIS_FILE --model .
+```"""
 
 
 def _quote_text(text: str) -> str:
@@ -59,15 +70,20 @@ def _quote_text(text: str) -> str:
 
 
 def _search_card(adapter_path: Path, pattern: str) -> str | None:
-    with suppress(OSError):
-        card = (find_adapter_directory(adapter_path) / CARD_FILE).read_text(errors="replace")
+    with suppress(OSError, InvalidInputError):
+        is_checkpoint = (adapter_path / CHECKPOINT_FILE).is_file() and not is_adapter_path(adapter_path)
+        directory = adapter_path if is_checkpoint else find_adapter_directory(adapter_path)
+        card = (directory / CARD_FILE).read_text(errors="replace")
         if match := re.search(pattern, card, re.MULTILINE):
             return match[1]
     return None
 
 
 def read_card_task(adapter_path: Path) -> str | None:
-    """Return the task that a saved model's card names, if it has one."""
+    """Return the task that a saved model's metadata or card names, if it has one."""
+    with suppress(InvalidInputError):
+        if isinstance(task := open_checkpoint(adapter_path).metadata.get(TASK_KEY), str):
+            return task
     return _search_card(adapter_path, r"^# Model \d+ of the task `(.+)`$")
 
 
@@ -85,6 +101,13 @@ def read_card_base_config(adapter_path: Path) -> BaseConfig | None:
     return None
 
 
+def _format_front_matter(model: "Model") -> str:
+    if (kind := get_model_format(model.spec).kind) == "state_dict":
+        return "tags: [fedvault]"
+    is_lora = json.loads(model.spec.adapter_config).get("peft_type") == "LORA"
+    return f"library_name: {kind}\ntags: [fedvault{', lora' if is_lora else ''}]"
+
+
 def format_model_card(model: "Model") -> str:
     base_name, base_digest = get_base_name(model.spec)[0], get_base_digest(model.spec)
     manifest = model.manifest
@@ -96,9 +119,10 @@ def format_model_card(model: "Model") -> str:
         "Round closed": "no time on the ledger" if model.closed_at is None else format_time(model.closed_at),
         "Fingerprint": f"`{model.fingerprint}`",
         "Inputs": f"`{manifest.rule}` of {len(manifest.inputs)} updates" if manifest.inputs else "none",
-        "Base model": _quote_text(base_name) if base_name else "unnamed",
-        "Base model digest": _quote_text(base_digest) if base_digest else "not pinned",
     }
+    if (model_format := get_model_format(model.spec)).kind == "peft":
+        fields["Base model"] = _quote_text(base_name) if base_name else "unnamed"
+        fields["Base model digest"] = _quote_text(base_digest) if base_digest else "not pinned"
     if base_config := get_base_config(model.spec):
         fields["Base model config"] = _quote_text(json.dumps(base_config))
     if model.ancestry.rollbacks:
@@ -108,4 +132,10 @@ def format_model_card(model: "Model") -> str:
         )
     warnings = (("**Warning**", warning) for warning in model.warnings)
     rows = "\n".join(f"| {name} | {value} |" for name, value in (*warnings, *fields.items()))
-    return _TEMPLATE.format(number=model.round_number, task=model.task, rows=rows)
+    return _TEMPLATE.format(
+        number=model.round_number,
+        task=model.task,
+        rows=rows,
+        front_matter=_format_front_matter(model),
+        offline_check=_PAYLOAD_CHECK if model_format.is_payload_saved else _EXPORT_CHECK,
+    )

@@ -97,7 +97,6 @@ async def _create_model(
         state.round.number if is_parent else number + 1,
         results.Manifest.from_certified(manifest),
         payload,
-        session.model_layout.get_tensors(payload),
         session.definition.spec,
         plan=parse_plan(next_config.for_task(ledger.task).task.plan),
         is_final=is_parent and state.is_finished,

@@ -56,6 +56,6 @@ async def fetch_opened_update(session: Session, round_number: int, member: str) 
         masking.norm,
         masking.clip_factor,
         payload,
-        layout.get_tensors(payload),
+        spec,
         update.task,
     )

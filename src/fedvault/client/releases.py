@@ -1,5 +1,6 @@
 """A task's certified models and their tags."""
 
+import asyncio
 from collections import defaultdict
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from fedvault.client.results import Model, ModelSummary, convert_time
 from fedvault.client.session import Session
 from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.requests import MAX_QUERY_ROUNDS, TAG_PAGE_SIZE, ModelsQuery, TagsQuery
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.state import BlobEntry, ModelEntry, TagEntry
@@ -16,7 +18,6 @@ from fedvault.ledger.ancestry import Ancestry
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import Head, LedgerClient
-from fedvault.shards.fingerprints import compute_fingerprint
 
 
 async def fetch_tags(ledger: LedgerClient, head: Head) -> dict[str, int]:
@@ -78,34 +79,46 @@ async def list_models(
 
 def _has_equal_tensors(directory: Path, entry: BlobEntry) -> bool:
     """`save_pretrained` writes a model's tensors with another header than the certified file has."""
-    from fedvault.adapters.reader import create_spec
+    from fedvault.adapters.payload_files import read_fingerprint
+    from fedvault.adapters.reader import open_initial_model
 
     try:
-        return compute_fingerprint(create_spec(directory)[1], entry.blob.header.size) == entry.fingerprint
+        payload, header = open_initial_model(directory)[1], entry.blob.header
+        return len(payload) == header.length and read_fingerprint(payload, header.size) == entry.fingerprint
     except InvalidInputError:
         return False
 
 
-async def verify_saved_model(
-    session: Session, directory: Path, round_number: int
-) -> tuple[ModelSummary, Ancestry]:
-    """Raise IntegrityError unless both adapter files in `directory` are those of the round's model."""
+async def _verify_saved_payload(session: Session, directory: Path, round_number: int) -> None:
     from fedvault.adapters.messages import prefix_errors
+    from fedvault.adapters.payload import PayloadFile
+    from fedvault.adapters.payload_files import read_fingerprint
     from fedvault.adapters.writer import has_saved_config
 
     with prefix_errors(directory):
         directory = find_adapter_directory(directory)
+        weights = PayloadFile(weights_path := directory / WEIGHTS_FILE)
     _, entry = await locate_blob(session.ledger, round_number, MODEL_MEMBER)
-    header, weights_path, config_path = entry.blob.header, directory / WEIGHTS_FILE, directory / CONFIG_FILE
-    if (
-        weights_path.stat().st_size != header.length
-        or compute_fingerprint(weights_path.read_bytes(), header.size) != entry.fingerprint
-    ):
+    header, config_path = entry.blob.header, directory / CONFIG_FILE
+    if len(weights) != header.length or read_fingerprint(weights, header.size) != entry.fingerprint:
         model = f"model {header.round_id}, {entry.fingerprint.hex()}"
         if _has_equal_tensors(directory, entry):
             raise IntegrityError(f"{weights_path} has the tensors of {model}, but in another encoding")
         raise IntegrityError(f"{weights_path} is not {model}")
     if not has_saved_config(directory, session.definition.spec):
         raise IntegrityError(f"{config_path} is missing, or differs from the adapter config of the task")
+
+
+async def verify_saved_model(
+    session: Session, path: Path, round_number: int
+) -> tuple[ModelSummary, Ancestry]:
+    """Raise IntegrityError unless the weights and configs at `path` are those of the round's model."""
+    from fedvault.adapters.writer import check_saved_model
+
+    if get_model_format(spec := session.definition.spec).is_payload_saved:
+        await _verify_saved_payload(session, path, round_number)
+    else:
+        model = await fetch_confirmed_model(session, await session.ledger.read_barrier(), round_number)
+        await asyncio.to_thread(check_saved_model, path, model.payload, spec, model.fingerprint, model.task)
     (summary,) = await list_models(session, round_number, round_number)
     return summary, session.ancestries.get_ancestry(session.ledger.head, round_number)

@@ -1,6 +1,7 @@
 """What the client returns. Fingerprints are lower-case hex, and `to_json` gives the CLI's JSON value."""
 
 import os
+from collections.abc import Iterator
 from dataclasses import asdict, dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -11,6 +12,7 @@ import msgspec
 from fedvault.errors import DurabilityError, InvalidInputError, UnavailableError
 from fedvault.formats import audits, statements
 from fedvault.formats.blobs import PayloadShape
+from fedvault.formats.encoding import Buffer
 from fedvault.formats.masking import Masking
 from fedvault.formats.plans import Plan
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
@@ -48,7 +50,14 @@ def _check_unchanged(payload: memoryview, fingerprint: str, size: int | PayloadS
         )
 
 
-def _save_private_file(path: str | os.PathLike[str], payload: memoryview) -> None:
+def _decode_payload(spec: AdapterSpec, payload: memoryview, dtype: str) -> "dict[str, Array]":
+    from fedvault.adapters.exports import decode_tensors
+    from fedvault.adapters.payload import PayloadLayout
+
+    return decode_tensors(spec, PayloadLayout(spec, dtype).get_tensors(payload))
+
+
+def _save_private_file(path: str | os.PathLike[str], payload: Buffer | Iterator[Buffer]) -> None:
     try:
         with export_files():
             write_file(Path(path), payload, mode=0o600, is_private=True)
@@ -376,7 +385,6 @@ class Model:
     next_round: int
     manifest: Manifest
     payload: memoryview = field(repr=False)
-    tensors: "dict[str, Array]" = field(repr=False)
     spec: AdapterSpec = field(repr=False)
     plan: Plan = field(default_factory=Plan)
     is_final: bool = False
@@ -388,6 +396,11 @@ class Model:
     has_quorum: bool = True
     outcomes: list[UpdateOutcome] = field(default_factory=list)
     blob_size: int | PayloadShape | None = field(default=None, repr=False)
+
+    @cached_property
+    def tensors(self) -> "dict[str, Array]":
+        """The model's state dict. The averaged tensors are float32."""
+        return _decode_payload(self.spec, self.payload, "float32")
 
     @property
     def rolled_back_index(self) -> int | Unknown | None:
@@ -413,12 +426,22 @@ class Model:
 
     @check_arguments
     def save(self, directory: str | os.PathLike[str]) -> None:
-        """Write a PEFT adapter directory, with a model card unless it has a README.md of another source."""
+        """Write a directory of model 0's kind, with a model card unless it has another README.md.
+
+        For a state dict, a path that ends in ".safetensors" becomes that file alone.
+        """
+        from fedvault.adapters.exports import format_metadata
         from fedvault.adapters.writer import save_adapter
         from fedvault.client.model_card import format_model_card
 
         _check_unchanged(self.payload, self.fingerprint, self.blob_size)
-        save_adapter(directory, self.payload, self.spec, format_model_card(self))
+        save_adapter(
+            directory,
+            self.payload,
+            self.spec,
+            format_model_card(self),
+            format_metadata(self.fingerprint, self.task),
+        )
 
     def to_json(self) -> dict[str, Any]:
         disputes, has_next_round = (
@@ -472,12 +495,11 @@ class Update:
                 f"update {self.fingerprint} is masked, so it has no tensors; its sender can unmask it with "
                 "open_update"
             )
-        layout = PayloadLayout(self.spec)
-        if not layout.matches(self.payload):
+        if not PayloadLayout(self.spec).matches(self.payload):
             raise InvalidInputError(
                 f"update {self.fingerprint} does not match the adapter spec; see its payload"
             )
-        return layout.get_tensors(self.payload)
+        return _decode_payload(self.spec, self.payload, self.spec.dtype)
 
     @check_arguments
     def save(self, path: str | os.PathLike[str]) -> None:
@@ -505,13 +527,19 @@ class OpenedUpdate:
     norm: float
     clip_factor: float
     payload: memoryview = field(repr=False)
-    tensors: "dict[str, Array]" = field(repr=False)
+    spec: AdapterSpec = field(repr=False)
     task: str = DEFAULT_TASK
+
+    @cached_property
+    def tensors(self) -> "dict[str, Array]":
+        return _decode_payload(self.spec, self.payload, "float32")
 
     @check_arguments
     def save(self, path: str | os.PathLike[str]) -> None:
-        """Write the payload, a safetensors file that only its owner can read."""
-        _save_private_file(path, self.payload)
+        """Write a safetensors file like a saved model's, which only its owner can read."""
+        from fedvault.adapters.exports import iterate_weights_file
+
+        _save_private_file(path, iterate_weights_file(self.payload, self.spec))
 
     def to_json(self) -> dict[str, Any]:
         fields = self.round_number, self.member, self.fingerprint, self.ledger_index, self.task

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from fedvault.adapters.base_config import describe_file_differences
 from fedvault.adapters.base_model import get_base_config, get_base_digest, replace_base_digest
-from fedvault.adapters.payload import PayloadLayout
+from fedvault.adapters.payload import PayloadBytes, PayloadLayout, iterate_parts
+from fedvault.adapters.payload_files import read_fingerprint, read_model_fingerprint
 from fedvault.errors import IntegrityError, InvalidInputError
 from fedvault.formats import config as formats
 from fedvault.formats.config import (
@@ -26,7 +27,7 @@ from fedvault.formats.config import (
     Member,
     Organization,
 )
-from fedvault.formats.encoding import Buffer, Digest, Name, Signature, Tag
+from fedvault.formats.encoding import Digest, Name, Signature, Tag
 from fedvault.formats.genesis import Genesis, GenesisFile
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.spec import AdapterSpec
@@ -58,7 +59,6 @@ from fedvault.ledger.risks import (
 )
 from fedvault.runtime.files import write_file
 from fedvault.shards import keys
-from fedvault.shards.fingerprints import compute_fingerprint
 
 T = TypeVar("T")
 
@@ -132,7 +132,10 @@ def _build_inspectors(
 
 
 def assemble_draft(
-    organizations: Sequence[Organization], settings: ConsortiumSettings, spec: AdapterSpec, model: Buffer
+    organizations: Sequence[Organization],
+    settings: ConsortiumSettings,
+    spec: AdapterSpec,
+    model: PayloadBytes,
 ) -> Genesis:
     """Return a genesis without group keys. It uses no secret. `model` is model 0's payload."""
     check_unique(
@@ -199,7 +202,7 @@ def assemble_draft(
         config,
         spec,
         PayloadLayout(spec).length,
-        compute_fingerprint(model),
+        read_model_fingerprint(model, spec),
         settings.allow_erasure,
     )
     check_masked_model_sizes(genesis, config)
@@ -267,9 +270,11 @@ def _check_group_keys(config: Config, entry: Organization, home: Home) -> None:
                     )
 
 
-def check_model(genesis: Genesis, spec: AdapterSpec, model: Buffer) -> None:
+def check_model(genesis: Genesis, spec: AdapterSpec, model: PayloadBytes) -> None:
     """Raise IntegrityError unless the caller's own copy of model 0 is the one that `genesis` names."""
-    fingerprint = compute_fingerprint(model, len(model) if genesis.version == 1 else None)
+    fingerprint = (
+        read_fingerprint(model, len(model)) if genesis.version == 1 else read_model_fingerprint(model, spec)
+    )
     if fingerprint != genesis.model_fingerprint:
         raise IntegrityError(
             f"model 0 has the fingerprint {fingerprint.hex()}, expected {genesis.model_fingerprint.hex()}"
@@ -354,7 +359,7 @@ def merge_approvals(genesis: Genesis, approvals: Sequence[Approval]) -> GenesisF
 
 
 def install_genesis(
-    genesis_file: GenesisFile, home: Home, model: Buffer | None, validator_directory: Path | None
+    genesis_file: GenesisFile, home: Home, model: PayloadBytes | None, validator_directory: Path | None
 ) -> bool:
     """Complete a founder's home: its genesis, an aggregator's model 0 and the validator's first vote log.
 
@@ -375,7 +380,7 @@ def install_genesis(
     if home.name in genesis.config.aggregators:
         if model is None:
             raise InvalidInputError(f"{home.name} runs an aggregator, so it needs model 0: pass --model")
-        write_file(home.directory / INITIAL_MODEL_FILE_NAME, model)
+        write_file(home.directory / INITIAL_MODEL_FILE_NAME, iterate_parts(model))
     has_log = validator_directory is not None and initialize_validator(
         home, validator_directory, genesis.consortium_id
     )

@@ -5,21 +5,23 @@ import time
 from collections import deque
 from functools import partial
 
+from fedvault.adapters.payload import PayloadBytes
+from fedvault.adapters.payload_files import read_model_fingerprint
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.config import Config
 from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, StoreInitialModel
+from fedvault.formats.spec import AdapterSpec
 from fedvault.remote.task_history import fetch_creation_digest
 from fedvault.remote.transfers import compute_transfer_timeout, transfer_part
 from fedvault.runtime.tasks import set_stage, start_tasks
-from fedvault.shards.fingerprints import compute_fingerprint
 
 MIN_GRACE_SECONDS = 1.0
 
 
 async def upload_initial_model(
-    session: Session, config: Config, proposal_digest: bytes, payload: memoryview
+    session: Session, config: Config, proposal_digest: bytes, payload: PayloadBytes
 ) -> list[str]:
     """Send it to a committee of the task that `config` selects, and return the members that have it.
 
@@ -73,11 +75,13 @@ async def upload_initial_model(
     return sorted(holders)
 
 
-async def upload_model_again(session: Session, payload: memoryview) -> list[str]:
+async def upload_model_again(session: Session, spec: AdapterSpec, payload: PayloadBytes) -> list[str]:
     """Like `upload_initial_model`, for the session's task while it is in round 0."""
     head = await session.ledger.read_barrier()
     proposal_digest = await fetch_creation_digest(session.ledger, head.state.round)
     head.config.get_active_member(session.home.name).check_role("validator")
-    if (actual := compute_fingerprint(payload)) != (expected := session.definition.model_fingerprint):
+    if (actual := read_model_fingerprint(payload, spec)) != (
+        expected := session.definition.model_fingerprint
+    ):
         raise InvalidInputError(f"the model has the fingerprint {actual.hex()}, expected {expected.hex()}")
     return await upload_initial_model(session, head.config, proposal_digest, payload)

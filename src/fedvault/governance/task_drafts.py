@@ -5,6 +5,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from fedvault.adapters.payload import PayloadBytes
+from fedvault.adapters.payload_files import read_model_fingerprint
 from fedvault.formats import governance as formats
 from fedvault.formats.config import (
     DEFAULT_PRIVACY,
@@ -20,7 +22,6 @@ from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.thresholds import compute_default_min_updates
 from fedvault.ledger.config_rules import check_name
 from fedvault.ledger.task_changes import map_default_weights
-from fedvault.shards.fingerprints import compute_fingerprint
 
 
 @dataclass(frozen=True)
@@ -29,7 +30,7 @@ class NewTask:
 
     name: str
     spec: AdapterSpec
-    payload: memoryview
+    payload: PayloadBytes
 
 
 def depends_on_selected_task(change: formats.Change) -> bool:
@@ -64,7 +65,7 @@ def draft_task(
     `privacy` has the values that the operator has set. `initial_bound` and `delta_bits` depend on the model.
     """
     check_name(task.name, "the name of a task")
-    definition = TaskDefinition.from_spec(task.spec, compute_fingerprint(task.payload))
+    definition = TaskDefinition.from_spec(task.spec, read_model_fingerprint(task.payload, task.spec))
     is_masked = (privacy.privacy or ("masked" if config.is_masked else DEFAULT_PRIVACY)) == "masked"
     rounds = replace(
         config.rounds,

@@ -4,9 +4,9 @@ from collections.abc import Collection, Mapping, Sequence
 from itertools import count
 from pathlib import Path
 
+from fedvault.adapters.payload import PayloadBytes
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import MEMBER_ROLES, Config, Inspector, Member
-from fedvault.formats.encoding import Buffer
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.spec import AdapterSpec
 from fedvault.founding import ceremony
@@ -135,7 +135,7 @@ def create_cluster(
     directory: Path,
     settings: ConsortiumSettings,
     spec: AdapterSpec,
-    model: Buffer,
+    model: PayloadBytes,
     base_port: int,
     hosts: Sequence[str] = (),
     aggregator_hosts: Mapping[str, Sequence[str]] | None = None,

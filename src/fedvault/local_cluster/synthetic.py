@@ -19,7 +19,7 @@ from fedvault.adapters.payload import Array, PayloadLayout
 from fedvault.adapters.reader import check_header_length
 from fedvault.errors import InvalidInputError
 from fedvault.formats.model_formats import MAX_DIMENSIONS
-from fedvault.formats.spec import AdapterSpec, Dtype, TensorSpec
+from fedvault.formats.spec import MAX_MODEL_ELEMENTS, AdapterSpec, Dtype, TensorSpec
 from fedvault.runtime.files import read_text_file
 
 # The Cython modules of numpy.random discard an exception at one point of their import, so on the main thread
@@ -27,7 +27,6 @@ from fedvault.runtime.files import read_text_file
 with ThreadPoolExecutor(1) as _executor:
     _executor.submit(importlib.import_module, "numpy.random").result()
 
-MAX_LAYOUT_ELEMENTS = 1 << 30
 MAX_LAYOUT_BYTES = 64 << 20
 
 _UPDATE_STANDARD_DEVIATION = 1e-3
@@ -96,7 +95,7 @@ def _shrink_shape(shape: tuple[int, ...], scale: int) -> tuple[int, ...]:
 
 
 def load_layout(
-    path: str | os.PathLike[str] | None = None, scale: int = 1, max_element_count: int = MAX_LAYOUT_ELEMENTS
+    path: str | os.PathLike[str] | None = None, scale: int = 1, max_element_count: int = MAX_MODEL_ELEMENTS
 ) -> tuple[AdapterSpec, memoryview]:
     """Return the spec of a layout file, or of the built-in 60 MB layout, and model 0's float32 payload.
 

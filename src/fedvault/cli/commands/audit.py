@@ -327,9 +327,12 @@ def _print_record_export(ledger_index: int, output: Path) -> None:
     type=INPUT_FILE,
     help="A file from `audit export-epoch`, which the export must include.",
 )
+@click.option("--model", type=PATH, help="A saved model, which must be that of the bundle's last round.")
 @_workers_option
 @offline_options
-def verify(export_path: Path, genesis: Path, trusted_epoch: Path | None, workers: int | None) -> None:
+def verify(
+    export_path: Path, genesis: Path, trusted_epoch: Path | None, model: Path | None, workers: int | None
+) -> None:
     """Verify a bundle, a ledger or a record file. Needs no network, home or key."""
     from fedvault.audit.verify import verify_export
     from fedvault.home.directory import read_genesis
@@ -337,7 +340,7 @@ def verify(export_path: Path, genesis: Path, trusted_epoch: Path | None, workers
 
     trust_root = read_genesis(genesis)
     epochs = read_trusted_epoch(trusted_epoch, trust_root.consortium_id) if trusted_epoch else ()
-    _print_report(verify_export(export_path, trust_root, workers, epochs))
+    _print_report(verify_export(export_path, trust_root, workers, epochs, model))
 
 
 @audit.command(epilog=format_examples("audit suspects --round 400 --last-round 420 --home ~/auditor"))

@@ -12,7 +12,7 @@ from fedvault.cli.commands.ledger import SHORT_DIGEST_LENGTH
 from fedvault.cli.commands.updates import TRANSFER_TIMEOUT_SECONDS
 from fedvault.cli.date_options import at_option, period_options
 from fedvault.cli.options import (
-    DIRECTORY,
+    PATH,
     ROUND_NUMBER,
     format_examples,
     get_explicit_timeout,
@@ -75,7 +75,9 @@ def _format_advice(result: "Model", progress: "RoundProgress") -> Iterator[str]:
 @click.option(
     "--next", "is_next", is_flag=True, help="Wait for a round that expects your update, and get its parent."
 )
-@click.option("--output", type=DIRECTORY, required=True, help="The PEFT adapter directory to write.")
+@click.option(
+    "--output", type=PATH, required=True, help="The directory to write, or a state dict's safetensors file."
+)
 @round_options(WAIT_TIMEOUT_SECONDS)
 def get_model(
     round_number: int | None,
@@ -87,7 +89,7 @@ def get_model(
     home: Path,
     timeout: float,
 ) -> None:
-    """Write a verified global model as a PEFT adapter, with a model card.
+    """Write a verified global model like model 0, with a model card.
 
     Without --wait or --next, the default timeout is 300 seconds.
     """
@@ -179,7 +181,7 @@ def tag_model(
 
 
 @model.command("verify", epilog=format_examples("model verify ./global --round 7 --home ~/north"))
-@click.argument("directory", type=DIRECTORY)
+@click.argument("directory", type=PATH)
 @click.option("--round", "round_number", type=ROUND_NUMBER, required=True, help="As its model card says.")
 @round_options()
 def verify_model(directory: Path, round_number: int, home: Path, timeout: float) -> None:

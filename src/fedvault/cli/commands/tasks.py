@@ -33,9 +33,9 @@ def upload_model(name: str, model: Path | None, layout: Path | None, home: Path,
     """Send model 0 again, if the aggregators have lost it before the task's round 1."""
     from fedvault.governance.initial_models import upload_model_again
 
-    payload = load_initial_model(model, layout)[1]
+    spec, payload = load_initial_model(model, layout)
     with open_client(home, task=name) as client:
-        aggregators = client.run(upload_model_again(client.session, payload), timeout)
+        aggregators = client.run(upload_model_again(client.session, spec, payload), timeout)
     print_result(
         {"aggregators": aggregators}, f"Sent model 0 to the aggregators of {', '.join(aggregators)}."
     )

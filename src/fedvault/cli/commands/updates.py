@@ -59,7 +59,7 @@ def submit(
     home: Path,
     timeout: float,
 ) -> None:
-    """Submit a PEFT adapter and wait until it is saved.
+    """Submit a trained adapter, checkpoint or state dict, and wait until it is saved.
 
     Repeating the command with the same adapter is safe, and prints the same certificate.
     """
