@@ -296,12 +296,12 @@ class Coordinator:
         yield from self.inputs.select_reads([item for item in demands if item], timers)
 
     def _needs_projections(self, partition: Partition, timers: Timers) -> bool:
-        """A projection costs more than its read, so a standby waits until it is needed (journal/2091)."""
+        """A projection costs more than its read, so a standby with a backlog waits until it is needed."""
         view = self.view
         if view.state.decision or not self.inputs.get_partition(partition.slices).unprojected:
             return False
         demand = self._standbys.create_demand(view, self.inputs, partition, False, timers)
-        if demand and not demand.standby_rank:
+        if demand and (not demand.standby_rank or is_catching_up(view, self.inputs, partition)):
             return True
         if not view.is_final:
             return False

@@ -137,6 +137,18 @@ class InputTable:
                 self._update_queues(member, [slices])
         return self._partitions[slices]
 
+    def count_unread(self, slices: range) -> int:
+        """Return how many required inputs the partition lacks. Announced ones count in an open round."""
+        partition = self.get_partition(slices)
+        known_count = len(self._statements) if self._is_open else 0
+        return max(len(partition.missing), known_count - len(partition.measurements))
+
+    def has_reads(self, slices: range) -> bool:
+        """Return whether a read of the partition is running or waiting."""
+        partition = self.get_partition(slices)
+        is_waiting = bool(partition.missing or partition.announced_queue)
+        return is_waiting or any(key[1] == slices for key in self._running)
+
     def list_unlocated(self) -> list[str]:
         """Return the next required inputs whose certified statement is unknown."""
         return list(islice(self._unlocated, MAX_READ_COUNT))

@@ -5,7 +5,7 @@ machine waits for the others until a timeout. Reports of progress only move work
 that timeout, every machine reads whatever lacks a proof.
 
 In a masked round, the standbys' reads would be two fifths of all. So until that timeout only the first
-standby reads, and only while the machine keeps up with the inputs (journal/2093).
+standby reads, and not in a burst, which fills the links (journal/2093, 2360).
 """
 
 import math
@@ -26,15 +26,26 @@ STEP_COUNT = 20
 # A comparison ends GRACE_SECONDS after the threshold of other organizations has gained WINDOW_STEP_COUNT
 # steps. A machine is slow if it is behind them, and they have gained SLOW_FACTOR times as much.
 WINDOW_STEP_COUNT, GRACE_SECONDS, SLOW_FACTOR = 4, 2.0, 4
-# Once a masked round's inputs are final, the first standby reads the rest if it lacks at most this fraction.
-MAX_BACKLOG_FRACTION = 0.25
+# The first standby of a masked round reads ahead while it lacks the updates of at most this fraction of the
+# trainers, or after its machine has had no active read for IDLE_SECONDS. A burst announces more than that
+# before its first certificate.
+MAX_BACKLOG_FRACTION, IDLE_SECONDS = 1 / 3, 2.0
+# The reads of this last fraction of the trainers' updates are on the round's critical path.
+TAIL_FRACTION = 1 / 8
 
 
 def is_catching_up(view: RoundView, inputs: InputTable, partition: Partition) -> bool:
     """Return whether this machine is the first standby of a masked round, and has nearly every input."""
-    missing_count = len(inputs.get_partition(partition.slices).missing)
     is_first = view.is_masked and view.get_standby_rank(partition) == 0
-    return is_first and missing_count <= max(1, MAX_BACKLOG_FRACTION * len(view.members))
+    max_count = max(1, MAX_BACKLOG_FRACTION * len(view.round_config.trainers))
+    return is_first and inputs.count_unread(partition.slices) <= max_count
+
+
+def is_in_tail(view: RoundView, inputs: InputTable) -> bool:
+    """Return whether the inputs are final, or the active partitions lack only the last trainers' updates."""
+    counts = (len(inputs.get_partition(item.slices).measurements) for item in view.active_partitions)
+    trainer_count = len(view.round_config.trainers)
+    return view.is_final or trainer_count - min(counts, default=0) <= max(1, TAIL_FRACTION * trainer_count)
 
 
 def _compute_reference(view: RoundView, values: Mapping[Machine, int], machine: Machine) -> int:
@@ -60,7 +71,7 @@ class StandbyPolicy:
         self._window_end_time = math.inf
         self._slow_machines: set[Machine] = set()
         self._start_times: dict[range, float] = {}
-        self._final_time = self._progress_time = math.inf
+        self._final_time = self._progress_time = self._idle_time = math.inf
         self._progress, self._progress_counts = (-1, False), dict[Machine, int]()
         self.is_timed_out = False
 
@@ -127,6 +138,8 @@ class StandbyPolicy:
         counts = (len(inputs.get_partition(item.slices).measured) for item in view.active_partitions)
         self.add_count(view.machine, min(counts, default=0))
         self._compare_machines(view, timers)
+        is_busy = any(inputs.has_reads(item.slices) for item in view.active_partitions)
+        self._idle_time = math.inf if is_busy else min(self._idle_time, timers.now)
         if view.is_final:
             self._detect_timeout(view, inputs, pending, timers)
 
@@ -156,8 +169,10 @@ class StandbyPolicy:
             return Demand(partition.slices, rank)
         if view.machine in self._slow_machines or (view.is_masked and rank > 1):
             return None
-        if view.is_final:
-            is_behind = not is_catching_up(view, inputs, partition)
-        else:
-            is_behind = any(inputs.get_partition(item.slices).missing for item in view.active_partitions)
-        return Demand(partition.slices, rank, view.is_masked and is_behind)
+        if not view.is_masked:
+            return Demand(partition.slices, rank)
+        if is_catching_up(view, inputs, partition):
+            # In the tail it works like an active machine, so the slowest of them delays nobody.
+            return Demand(partition.slices, None if is_in_tail(view, inputs) else rank)
+        is_idle = not view.is_final and timers.has_reached(self._idle_time + IDLE_SECONDS)
+        return Demand(partition.slices, rank, is_paused=not is_idle)

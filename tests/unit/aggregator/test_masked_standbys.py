@@ -6,41 +6,63 @@ from fedvault.coordination.standbys import StandbyPolicy
 from fedvault.coordination.timers import Timers
 from tests.support.coordinated_round import MEASUREMENT, Round
 
-
-def create_demands(current, machine, measured_counts, is_urgent=False):
-    """Return the demands of the two standby partitions. `measured_counts` is (active, standby)."""
-    view, policy = current.coordinators[machine].view, StandbyPolicy()
-    inputs, statements = InputTable(1), [item.signed.statement for item in current.updates.values()]
-    inputs.set_members(view.members, True)
-    for statement in statements:
-        inputs.add_certified(statement)
-    for partition in view.own_partitions:
-        for statement in statements[: measured_counts[partition not in view.active_partitions]]:
-            inputs.add_measurement(jobs.ReadInput(statement, partition.slices, 0, False), MEASUREMENT)
-    for neighbor in view.neighbors:
-        policy.add_count(neighbor, 0)
-    return [
-        policy.create_demand(view, inputs, item, is_urgent, Timers(0)) for item in view.ranked_partitions[3:]
-    ]
+TRAINER_COUNT = 12
 
 
-def list_states(demands):
-    return [demand and ("paused" if demand.is_paused else "reading") for demand in demands]
+class Standby:
+    """The inputs and the policy of a machine with three active partitions and two standby ones."""
+
+    def __init__(self, certified_count, announced_count=0, measured_counts=(0, 0)):
+        """`measured_counts` is (active, standby)."""
+        current = Round(TRAINER_COUNT, TRAINER_COUNT - certified_count, slice_count=5, privacy="masked")
+        self.view, self.policy = current.coordinators[current.committee[0]].view, StandbyPolicy()
+        self.inputs, statements = InputTable(1), [item.signed.statement for item in current.updates.values()]
+        self.inputs.set_members(self.view.members, True)
+        for statement in statements:
+            self.inputs.add_certified(statement)
+        for member in list(self.view.config.trainers)[:announced_count]:
+            self.inputs.add_announced(
+                current.consortium.create_update(current.ledger.head, member).signed.statement
+            )
+        for partition in self.view.own_partitions:
+            for statement in statements[: measured_counts[partition not in self.view.active_partitions]]:
+                self.inputs.add_measurement(
+                    jobs.ReadInput(statement, partition.slices, 0, False), MEASUREMENT
+                )
+        for neighbor in self.view.neighbors:
+            self.policy.add_count(neighbor, 0)
+
+    def list_states(self, now=0.0, is_urgent=False):
+        """Return what the machine does as the first standby, and as the second."""
+        view, timers = self.view, Timers(now)
+        self.policy.observe_progress(view, self.inputs, view.own_partitions, timers)
+        demands = (
+            self.policy.create_demand(view, self.inputs, item, is_urgent, timers)
+            for item in view.ranked_partitions[3:]
+        )
+        return [
+            item and ("paused" if item.is_paused else "reading" if item.standby_rank else "active")
+            for item in demands
+        ]
 
 
-def test_only_the_first_standby_reads_and_only_while_its_active_partitions_lack_no_input():
-    current = Round(9, missing_count=1, slice_count=5, privacy="masked")
-    machine = current.committee[0]
-    assert list_states(create_demands(current, machine, (8, 0))) == ["reading", None]
-    assert list_states(create_demands(current, machine, (7, 0))) == ["paused", None]
-    assert list_states(create_demands(current, machine, (7, 0), is_urgent=True)) == ["reading", "reading"]
+def test_only_the_first_standby_reads_ahead_and_not_in_a_burst():
+    assert Standby(1, announced_count=3).list_states() == ["reading", None]
+    assert Standby(1, announced_count=4).list_states() == ["paused", None]
+    assert Standby(1, announced_count=4).list_states(is_urgent=True) == ["reading", "reading"]
 
 
-def test_first_standby_of_a_complete_round_reads_only_a_short_backlog():
-    current = Round(8, slice_count=5, privacy="masked")
-    machine = current.committee[0]
-    assert list_states(create_demands(current, machine, (7, 6))) == ["reading", None]
-    assert list_states(create_demands(current, machine, (8, 5))) == ["paused", None]
+def test_first_standby_reads_the_backlog_of_a_burst_once_its_machine_is_idle():
+    idle, busy = (Standby(8, announced_count, measured_counts=(8, 0)) for announced_count in (0, 1))
+    assert [idle.list_states(now)[0] for now in (0, 1.9, 2)] == ["paused", "paused", "reading"]
+    assert [busy.list_states(now)[0] for now in (0, 1.9, 2)] == ["paused", "paused", "paused"]
+
+
+def test_first_standby_with_a_short_backlog_reads_the_last_updates_like_an_active_machine():
+    assert Standby(10, measured_counts=(10, 8)).list_states() == ["reading", None]
+    assert Standby(11, measured_counts=(11, 8)).list_states() == ["active", None]
+    assert Standby(12, measured_counts=(9, 8)).list_states() == ["active", None]
+    assert Standby(12, measured_counts=(12, 7)).list_states() == ["paused", None]
 
 
 def test_paused_demand_keeps_its_reads_and_starts_none():

@@ -25,7 +25,7 @@ AGGREGATOR_KINDS = ("down", "false_projections", "wrong_sum", "huge_square_sum",
 class Scenario:
     """The dicts map an index to its kind. `restarts` has (an aggregator's index, the record type before it).
 
-    With `failure`, every masked round must end with that reason.
+    With `failure`, every masked round must end with that reason. With `is_burst`, all submit at once.
     """
 
     member_count: int = 7
@@ -40,6 +40,7 @@ class Scenario:
     max_delay_seconds: float = 0.05
     report_loss_rate: float = 0.0
     failure: str | None = None
+    is_burst: bool = False
 
 
 def generate_scenario(seed):
@@ -76,4 +77,5 @@ def generate_scenario(seed):
         max_delay_seconds=generator.choice([0.01, 0.1, 0.5]),
         report_loss_rate=generator.choice([0.0, 0.0, 0.2]),
         failure=failure,
+        is_burst=generator.random() < 1 / 3,
     )

@@ -66,10 +66,12 @@ def test_round_fails_after_the_timeout_if_seeds_are_missing(scenario):
     run_scenario(scenario)
 
 
-def test_three_machines_project_a_slice_four_read_and_compute_it_and_the_final_reports_are_short():
-    simulation = Simulation(Scenario(16, 1, 1, trainers={0: "absent"}, max_delay_seconds=0.01), 0).run()
-    assert simulation.counters["projected slices"] == 3 * 15
-    assert (simulation.counters["read slices"], simulation.counters["computed slices"]) == (4 * 15, 4)
+@pytest.mark.parametrize(("is_burst", "machine_count"), [(False, 4), (True, 3)])
+def test_first_standby_works_only_outside_a_burst_and_the_final_reports_are_short(is_burst, machine_count):
+    scenario = Scenario(16, 1, 1, max_delay_seconds=0.01, is_burst=is_burst)
+    counters = (simulation := Simulation(scenario, 0).run()).counters
+    assert counters["read slices"] == counters["projected slices"] == machine_count * 16
+    assert counters["computed slices"] == machine_count
     assert max(simulation.final_report_sizes) < 8 * 1024
 
 
