@@ -120,6 +120,14 @@ class ShardReader:
         )
         return reply, data
 
+    async def run_transfers(
+        self,
+        job: Job,
+        read: Callable[[Source], Coroutine[Any, Any, T]],
+        on_error: Callable[[Source, FedvaultError], object],
+    ) -> dict[int, T]:
+        return await self._transfers.run_job(job, read, on_error)
+
     async def run_job(
         self,
         blob_source: BlobSource,
@@ -166,7 +174,7 @@ class ShardReader:
             is_withdrawn=is_withdrawn,
             admit=lambda source: self.admit_read(source, size),
         )
-        results = await self._transfers.run_job(job, read, record_error)
+        results = await self.run_transfers(job, read, record_error)
         if len(results) < required_count:
             raise_failure(len(results))
         return results

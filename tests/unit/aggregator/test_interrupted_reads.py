@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+from functools import partial
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
@@ -14,7 +15,7 @@ from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.statements import Statement
 from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, Transfers
-from fedvault.services.aggregator import input_reader, round_workers
+from fedvault.services.aggregator import input_reader, round_workers, worker_reads
 from fedvault.services.aggregator.slice_store import MemoryBudget
 from fedvault.services.aggregator.worker_reads import WorkerState
 from fedvault.services.aggregator.workspace import Workspace
@@ -24,6 +25,7 @@ from fedvault.shards.fingerprints import combine_slice_hashes, hash_slices
 from fedvault.shards.hashes import compute_shard_root
 from tests.support.coordinated_round import Round
 from tests.support.pools import UnmeasuredPool
+from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 from tests.unit.network.support import run_async
 
 MEMBER, SLICES = "member-00", range(12)
@@ -58,21 +60,24 @@ class StoredUpdate:
             blob, combine_slice_hashes(shape, hashes), bytes(32), bytes(32), 0, bytes(80)
         )
         self.stripe_limit, self.is_table_lost = len(SLICES), False
+        self.silent_shard = None
         pool = UnmeasuredPool(call=self._answer_request, connect_all=AsyncMock())
         monkeypatch.setattr(round_workers, "TARGET_REQUEST_BYTES", 1)
         monkeypatch.setattr(input_reader, "update_holders", AsyncMock())
         budget = MemoryBudget(memory_bytes)
         workers = [LocalWorker(WorkerState(lambda: pool, directory, budget, 0)) for _ in range(worker_count)]
-        self._workers = round_workers.RoundWorkers(workers, view)
+        self.workers = round_workers.RoundWorkers(workers, view)
         context = MagicMock(
             home=view, ledger=current.ledger, definition=view.definition, downloads=Transfers(pool)
         )
         context.keyring.wait_for_content_keys = AsyncMock(return_value=[bytes(32)])
-        self.reader = input_reader.InputReader(context, self._workers)
+        self.reader = input_reader.InputReader(context, self.workers)
         self.reader.set_holders(self.statement, list(view.config.nodes)[:3], is_uploading=False)
 
     async def _answer_request(self, endpoint, request, reply_type, *, into, timeout, min_byte_rate):
         self.requests.append(request)
+        if request.stripe_count and request.shard_index == self.silent_shard:
+            await asyncio.Event().wait()
         stripes = range(request.first_stripe, request.first_stripe + request.stripe_count)
         if len(self._sent_stripes.union(stripes)) <= self.stripe_limit:
             self._sent_stripes.update(stripes)
@@ -92,12 +97,12 @@ class StoredUpdate:
     async def measure_update(self, job):
         """Return the result of one attempt, or None after its failure."""
         self.requests, self._sent_stripes = [], set()
-        self._workers.add_slices(SLICES, self.view)
+        self.workers.add_slices(SLICES, self.view)
         for index in SLICES:
             parent = memoryview(
                 bytes(len(self._layout.shape.locate_slice(index)[0]) * 4 // self._layout.shape.element_bytes)
             )
-            await self._workers.call_method(Workspace.set_parent, index, parent)
+            await self.workers.call_method(Workspace.set_parent, index, parent)
         try:
             return await self.reader.measure_input(job, self.view)
         except UnavailableError:
@@ -179,3 +184,21 @@ def test_earlier_progress_does_not_delay_the_exclusion_of_an_update_that_stops()
 
 def test_holders_below_the_minimum_rate_cannot_prevent_an_exclusion():
     assert find_exclusion_time(lambda now: 1.0) < 4 * UNREADABLE_SECONDS
+
+
+@pytest.mark.parametrize(
+    ("tail_time", "min_seconds", "max_seconds"), [(0.0, 0.2, 1.0), (1.5, 1.5, 1.6), (100.0, 2.0, 3.0)]
+)
+def test_silent_holder_is_replaced_later_before_the_tail(
+    monkeypatch, tmp_path, tail_time, min_seconds, max_seconds
+):
+    monkeypatch.setattr(worker_reads, "Transfers", partial(Transfers, read_clock=read_loop_time))
+
+    async def measure_seconds():
+        update, start_time = StoredUpdate(monkeypatch, tmp_path), read_loop_time()
+        update.silent_shard = 0
+        asyncio.get_running_loop().call_later(tail_time, update.workers.start_tail)
+        assert (await update.measure_update(update.create_job(False))).verdict is None
+        return read_loop_time() - start_time
+
+    assert min_seconds <= run_in_virtual_time(measure_seconds())[0] < max_seconds

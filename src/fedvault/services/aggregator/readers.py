@@ -3,10 +3,12 @@
 import asyncio
 import math
 import time
-from typing import NamedTuple
+from collections.abc import Callable, Coroutine
+from typing import Any, NamedTuple, TypeVar
 
 from fedvault.adapters.payload import allocate_buffer
 from fedvault.coordination.inputs import FIRST_STANDBY_PRIORITY
+from fedvault.errors import FedvaultError
 from fedvault.formats.aggregator_requests import ReadRetainedStripe
 from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.config import Endpoint
@@ -18,7 +20,9 @@ from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable, verify_shard
 from fedvault.transfers.link_limit import TrafficClass
-from fedvault.transfers.scheduler import Source
+from fedvault.transfers.scheduler import Job, Source
+
+T = TypeVar("T")
 
 
 class Peers(NamedTuple):
@@ -40,6 +44,26 @@ class AttemptReader(ShardReader):
     def __init__(self, transfers: Transfers, consortium_id: bytes) -> None:
         super().__init__(transfers, consortium_id)
         self.request_time, self.has_table = time.monotonic(), asyncio.Event()
+        self._jobs, self._wait_seconds = set[Job](), 0.0
+
+    def set_hedge_delay(self, seconds: float) -> None:
+        """Make every transfer late `seconds` later than otherwise, also those that are running."""
+        self._wait_seconds = seconds
+        for job in self._jobs:
+            job.wait_seconds = seconds
+
+    async def run_transfers(
+        self,
+        job: Job,
+        read: Callable[[Source], Coroutine[Any, Any, T]],
+        on_error: Callable[[Source, FedvaultError], object],
+    ) -> dict[int, T]:
+        job.wait_seconds = self._wait_seconds
+        self._jobs.add(job)
+        try:
+            return await super().run_transfers(job, read, on_error)
+        finally:
+            self._jobs.remove(job)
 
     async def read_table(self, blob_source: BlobSource) -> VerifiedTable:
         await self.has_table.wait()

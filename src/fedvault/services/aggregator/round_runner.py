@@ -13,6 +13,7 @@ from fedvault.aggregation.partitions import Machine
 from fedvault.aggregation.rules import compute_divisor
 from fedvault.coordination import jobs
 from fedvault.coordination.coordinator import Coordinator
+from fedvault.coordination.standbys import is_in_tail
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
 from fedvault.formats.aggregator_requests import RoundReport
 from fedvault.formats.blobs import Blob
@@ -273,6 +274,8 @@ class RoundRunner:
         effects, previous = self.coordinator.poll(time.monotonic()), self._tasks
         for machine, report in effects.reports:
             self._context.pool.notify(machine.get_endpoint(self.coordinator.view.config), report)
+        if is_in_tail(self.coordinator.view, self.coordinator.inputs):
+            self.workspace.start_tail()
         self._tasks = {}
         for job in effects.jobs:
             task = previous.pop(job, None) or self._tasks.get(job)

@@ -49,6 +49,7 @@ class RoundWorkers:
         self._workers, self._id = workers, next(_workspace_ids)
         self._worker_indexes: dict[int, int] = {}
         self._connections: list[asyncio.Future[None]] = []
+        self._is_in_tail = False
         for worker in workers:
             worker.submit_call(
                 WorkerState.open_workspace,
@@ -88,6 +89,12 @@ class RoundWorkers:
             for worker_index, slice_count in slice_counts.items()
         )
         self._worker_indexes = added | self._worker_indexes
+
+    def start_tail(self) -> None:
+        if not self._is_in_tail:
+            self._is_in_tail = True
+            for worker_index in range(len(self._workers)):
+                self.submit_call(worker_index, ReadingWorkspace.start_tail)
 
     def split_slices(self, indexes: Iterable[int]) -> dict[int, list[int]]:
         """Return `indexes` by the index of their worker."""

@@ -29,6 +29,9 @@ from fedvault.transfers.peer_health import PeerHealth
 from fedvault.transfers.scheduler import Source
 
 MAX_UNREPORTED_OBSERVATIONS = 1024
+# Before the round's tail, nothing waits for one read of an update, and the bytes of a cancelled duplicate
+# still fill the link. So its transfers are late this much later (journal/2360).
+EARLY_HEDGE_DELAY_SECONDS = 2.0
 
 
 class ReadRequest(NamedTuple):
@@ -124,6 +127,13 @@ class ReadingWorkspace(Workspace):
         super().__init__(spec, SliceStore(worker.directory, worker.budget), is_masked)
         self._worker, self._consortium_id = worker, consortium_id
         self._reads: dict[int, tuple[AttemptReader, BlobSource]] = {}
+        self._hedge_delay = EARLY_HEDGE_DELAY_SECONDS
+
+    def start_tail(self) -> None:
+        """From now on, every read is on the round's critical path."""
+        self._hedge_delay = 0.0
+        for reader, _ in self._reads.values():
+            reader.set_hedge_delay(0.0)
 
     async def connect_nodes(
         self, endpoints: Sequence[Endpoint], request_bytes: int, link_share: float
@@ -137,6 +147,8 @@ class ReadingWorkspace(Workspace):
         """Request the chunks at once. They are verified and decoded only after `set_table`."""
         reader = create_reader(self._worker.downloads, self._consortium_id, request.peers)
         reader.reads_single_stripes |= request.is_retry
+        if request.update and not request.is_retry:
+            reader.set_hedge_delay(self._hedge_delay)
         self._reads[read_id] = reader, BlobSource(request.blob, ())
         self.set_read_state(read_id, state)
         return self._run_read(indexes, read_id, request)
