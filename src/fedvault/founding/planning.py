@@ -177,9 +177,9 @@ def _estimate_fullest_node_share(genesis: Genesis, sample_count: int = 2000) -> 
     """Return the fraction of blobs with a shard on the fullest node, from the placement of sample rounds."""
     config = genesis.config
     shard_count = config.storage.code.shard_count
-    counts: Counter[int] = Counter()
+    counts, senders = Counter[int](), list(config.all_trainers)
     for round_number in range(sample_count):
-        ranking = rank_upload_nodes(config, bytes(32), round_number, config.members[0].name)
+        ranking = rank_upload_nodes(config, bytes(32), round_number, senders[round_number % len(senders)])
         counts.update(select_nodes(config, config.storage, (), ranking, shard_count))
     # Nodes of one member are interchangeable, so their mean has less sampling noise than any one of them.
     shares = [

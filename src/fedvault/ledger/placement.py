@@ -35,6 +35,45 @@ def rank_nodes(config: Config, consortium_id: bytes, round_id: RoundId, member: 
     return [node_id for _, node_id in sorted(regular) + sorted(surplus)]
 
 
+def _compute_ring_offset(config: Config, ring: Sequence[str], member: str, seed: bytes) -> int:
+    """Return a slot of `member`. The trainers without one are spread evenly over `ring`."""
+    if member in (owners := set(ring)):
+        return ring.index(member) + int.from_bytes(seed) % ring.count(member)
+    others = sorted({member, *config.trainers} - owners)
+    return others.index(member) * len(ring) // len(others)
+
+
+def rank_update_nodes(config: Config, consortium_id: bytes, round_id: RoundId, member: str) -> list[int]:
+    """Like `rank_nodes`, but the best nodes of a round's updates load all members' links evenly.
+
+    A round has a ring with one slot for each node, up to the median member's count, on which each region
+    and each member is contiguous. An update takes evenly spaced slots, of which the first is its sender's.
+    No ledger rule depends on this order (journal/2361).
+    """
+    ranking, node_ids = rank_nodes(config, consortium_id, round_id, member), defaultdict[str, list[int]](list)
+    for node_id in ranking:
+        node_ids[config.node_owners[node_id].name].append(node_id)
+    if not node_ids:
+        return []
+    seed = compute_digest(Tag.PLACEMENT, (consortium_id, round_id))
+
+    def compute_position(name: str) -> list[bytes]:
+        return [
+            blake3(item.encode(), key=seed).digest() for item in (config.members_by_name[name].region, name)
+        ]
+
+    limit = median_high(map(len, node_ids.values()))
+    ring = [name for name in sorted(node_ids, key=compute_position) for _ in node_ids[name][:limit]]
+    offset, count = (
+        _compute_ring_offset(config, ring, member, seed),
+        min(config.storage.code.shard_count, len(ring)),
+    )
+    best = [
+        node_ids[ring[(offset + index * len(ring) // count) % len(ring)]].pop(0) for index in range(count)
+    ]
+    return list(dict.fromkeys(best + ranking))
+
+
 def count_by_owner(config: Config, node_ids: Iterable[int]) -> Counter[str]:
     return Counter(config.node_owners[node_id].name for node_id in node_ids)
 

@@ -14,7 +14,7 @@ from fedvault.formats.config import Config, StorageNode, StorageParameters
 from fedvault.formats.round_ids import RoundId
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.model_holders import CANDIDATES_PER_SHARD, prefer_fast_links, rank_model_nodes
-from fedvault.ledger.placement import count_by_owner, rank_nodes, select_nodes
+from fedvault.ledger.placement import count_by_owner, rank_update_nodes, select_nodes
 from fedvault.ledger.repairers import list_former_readers
 from fedvault.network.sockets import parse_address
 from fedvault.remote.holder_probes import probe_holder
@@ -50,7 +50,7 @@ def rank_upload_nodes(config: Config, consortium_id: bytes, round_id: RoundId, m
     """
     if member == MODEL_MEMBER:
         return rank_model_nodes(config, consortium_id, round_id)
-    ranking = rank_nodes(config, consortium_id, round_id, member)
+    ranking = rank_update_nodes(config, consortium_id, round_id, member)
     machines = (endpoint for item in config.active_aggregators.values() for endpoint in item.endpoints)
     hosts = {parse_address(endpoint.address)[0] for endpoint in machines}
     avoided = {item for item in ranking if parse_address(config.nodes[item].endpoint.address)[0] in hosts}

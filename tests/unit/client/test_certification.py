@@ -8,7 +8,7 @@ from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
 from fedvault.ledger.authorization import check_receipts
-from fedvault.ledger.placement import rank_nodes
+from fedvault.ledger.placement import rank_update_nodes
 from fedvault.remote.certification import UPLOAD_STAGE, certify_blob
 from fedvault.remote.shard_writer import Upload
 from fedvault.remote.transfers import Transfers
@@ -47,7 +47,7 @@ def test_member_that_invalidates_its_receipt_is_replaced_once_and_without_a_time
     consortium, rotated_nodes = Consortium(), []
     ledger, consortium_id = consortium.create_ledger(), consortium.consortium_id
     config, blob = ledger.head.config, consortium.create_blob(ledger.head, "member-00", bytes(32))
-    faulty = config.node_owners[rank_nodes(config, consortium_id, 1, "member-00")[0]].name
+    faulty = config.node_owners[rank_update_nodes(config, consortium_id, 1, "member-00")[1]].name
 
     async def send(node, shard_index):
         identity = ledger.head.config.identities[node.endpoint.public_key]
@@ -102,7 +102,7 @@ def test_holder_that_voids_every_receipt_or_renews_none_is_replaced(renews):
     consortium, renewals = Consortium(), []
     ledger, consortium_id = consortium.create_ledger(), consortium.consortium_id
     config, blob = ledger.head.config, consortium.create_blob(ledger.head, "member-00", bytes(32))
-    faulty = rank_nodes(config, consortium_id, 1, "member-00")[0]
+    faulty = rank_update_nodes(config, consortium_id, 1, "member-00")[1]
 
     async def send(node, shard_index):
         value = ReceiptClaim(blob, shard_index, 0).build_signed_value(node.empty_start_count)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.config import FormerReader
 from fedvault.ledger.model_holders import rank_model_nodes
-from fedvault.ledger.placement import rank_nodes
+from fedvault.ledger.placement import rank_update_nodes
 from fedvault.remote import shard_writer
 from tests.support.consortium import Consortium
 from tests.support.uploader import Uploader, add_nodes, create_config
@@ -23,9 +23,11 @@ def rank_added_nodes_first(monkeypatch):
 
     def rank_by_node_count(config, *arguments):
         owners = config.node_owners
-        return sorted(rank_nodes(config, *arguments), key=lambda node_id: -len(owners[node_id].storage_nodes))
+        return sorted(
+            rank_update_nodes(config, *arguments), key=lambda node_id: -len(owners[node_id].storage_nodes)
+        )
 
-    monkeypatch.setattr(shard_writer, "rank_nodes", rank_by_node_count)
+    monkeypatch.setattr(shard_writer, "rank_update_nodes", rank_by_node_count)
 
 
 def create_transfer(silent_nodes=(), seconds=0.1):
@@ -214,7 +216,7 @@ def test_update_avoids_the_hosts_of_aggregators(member_count, host_format, membe
     consortium = Consortium(member_count)
     config = create_config(consortium, lambda name: host_format.format(name.removeprefix("member-")))
     arguments = config, consortium.consortium_id, 1
-    expected = rank_nodes(*arguments, member) if member else rank_model_nodes(*arguments)
+    expected = rank_update_nodes(*arguments, member) if member else rank_model_nodes(*arguments)
     if is_avoided:
         avoided = [node_id for node_id in expected if config.node_owners[node_id].name in config.aggregators]
         expected = [node_id for node_id in expected if node_id not in avoided] + avoided
