@@ -21,7 +21,9 @@ class Reads:
         current, self.attempts = Round(6), []
         self._view = view = current.coordinators[current.committee[0]].view
         self._statement = next(iter(current.updates.values())).signed.statement
-        context = MagicMock(home=view, ledger=current.ledger, definition=view.definition)
+        context = MagicMock(
+            home=view, ledger=current.ledger, definition=view.definition, machine=view.machine
+        )
         context.keyring.wait_for_content_keys = AsyncMock(return_value=[bytes(32)])
         monkeypatch.setattr(input_reader, "BlobRead", self._create_attempt)
         monkeypatch.setattr(input_reader, "update_holders", AsyncMock())

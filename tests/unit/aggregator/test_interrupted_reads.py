@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 
 from fedvault.adapters.payload import PayloadLayout
+from fedvault.aggregation.partitions import Machine
 from fedvault.coordination.inputs import UNREADABLE_SECONDS, Demand, InputTable
 from fedvault.coordination.jobs import ReadInput
 from fedvault.coordination.timers import Timers
@@ -71,8 +72,10 @@ class StoredUpdate:
             home=view, ledger=current.ledger, definition=view.definition, downloads=Transfers(pool)
         )
         context.keyring.wait_for_content_keys = AsyncMock(return_value=[bytes(32)])
-        self.reader = input_reader.InputReader(context, self.workers)
-        self.reader.set_holders(self.statement, list(view.config.nodes)[:3], is_uploading=False)
+        self.holders = list(view.config.nodes)[:3]
+        context.machine = Machine(view.config.node_owners[self.holders[0]].name, 0)
+        self.context, self.reader = context, input_reader.InputReader(context, self.workers)
+        self.reader.set_holders(self.statement, self.holders, is_uploading=False)
 
     async def _answer_request(self, endpoint, request, reply_type, *, into, timeout, min_byte_rate):
         self.requests.append(request)
@@ -202,3 +205,21 @@ def test_silent_holder_is_replaced_later_before_the_tail(
         return read_loop_time() - start_time
 
     assert min_seconds <= run_in_virtual_time(measure_seconds())[0] < max_seconds
+
+
+@pytest.mark.parametrize(
+    ("reader_index", "is_uploading", "expected_shards"),
+    [(1, False, {1, 2}), (2, False, {2, 0}), (2, True, {2, 1}), (0, True, {0, 1})],
+)
+@run_async
+async def test_reader_prefers_its_own_shard_and_avoids_that_of_a_sender_that_is_uploading(
+    monkeypatch, tmp_path, reader_index, is_uploading, expected_shards
+):
+    update = StoredUpdate(monkeypatch, tmp_path)
+    members = update.view.config.members[:3]
+    assert members[0].name == MEMBER
+    update.context.machine = Machine(members[reader_index].name, 0)
+    holders = [member.storage_nodes[0].node_id for member in members]
+    update.reader.set_holders(update.statement, holders, is_uploading=is_uploading)
+    assert (await update.measure_update(update.create_job(False))).verdict is None
+    assert {item.shard_index for item in update.requests if item.stripe_count} == expected_shards

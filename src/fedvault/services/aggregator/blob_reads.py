@@ -57,7 +57,13 @@ class BlobRead:
             create_reader(context.downloads, context.home.genesis.consortium_id, peers),
         )
         self._calls: dict[int, asyncio.Future[ReadOutcome]] = {}
-        self._state = ReadState(source.holders, source.spare_sources, source.is_uploading, 0)
+        self._state = self._create_state(0)
+
+    def _create_state(self, priority: int) -> ReadState:
+        source = self._source
+        return ReadState(
+            source.holders, source.spare_sources, source.first_shard, source.is_uploading, priority
+        )
 
     @property
     def request_time(self) -> float:
@@ -66,10 +72,7 @@ class BlobRead:
 
     def update_state(self, priority: int) -> None:
         """Call when the priority or the source's holders may have changed."""
-        state = ReadState(
-            self._source.holders, self._source.spare_sources, self._source.is_uploading, priority
-        )
-        if state != self._state:
+        if (state := self._create_state(priority)) != self._state:
             self._state, self._reader.priority = state, priority
             for worker_index, call in self._calls.items():
                 if not call.done():

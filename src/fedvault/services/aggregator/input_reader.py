@@ -5,6 +5,7 @@ import time
 from collections.abc import Hashable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from zlib import crc32
 
 from fedvault.coordination.jobs import ReadInput
 from fedvault.coordination.measurements import combine_measurements
@@ -66,7 +67,15 @@ class InputReader:
 
     def set_holders(self, statement: Statement, holders: Sequence[int | None], *, is_uploading: bool) -> None:
         update = self._updates.setdefault(statement, _Update(BlobSource(statement.blob, ())))
-        update.source.holders = get_endpoints(self._context.ledger.head.config, holders)
+        config, reader = self._context.ledger.head.config, self._context.machine.organization
+        owners = [config.node_owners[item].name if item in config.nodes else None for item in holders]
+        endpoints = list(get_endpoints(config, holders))
+        if is_uploading and statement.member in owners and statement.member != reader:
+            # The upload fills the sender's link.
+            endpoints[owners.index(statement.member)] = None
+        # An own shard uses no link. Without one, the readers of an update start at different holders.
+        update.source.first_shard = owners.index(reader) if reader in owners else crc32(reader.encode())
+        update.source.holders = endpoints
         update.source.is_uploading, update.source.spare_sources = is_uploading, ()
         for batch in update.batches.values():
             batch.update_read()

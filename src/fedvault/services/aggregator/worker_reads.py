@@ -49,6 +49,7 @@ class ReadState(NamedTuple):
 
     holders: Sequence[Endpoint | None]
     spare_sources: Sequence[Source]
+    first_shard: int
     is_uploading: bool
     priority: int
 
@@ -156,7 +157,8 @@ class ReadingWorkspace(Workspace):
     def set_read_state(self, read_id: int, state: ReadState) -> None:
         if read_id in self._reads:
             reader, source = self._reads[read_id]
-            source.holders, source.spare_sources, source.is_uploading, reader.priority = state
+            source.holders, source.spare_sources, source.first_shard, source.is_uploading = state[:4]
+            reader.priority = state.priority
             self._worker.downloads.request_poll()
 
     def set_table(self, read_id: int, table: VerifiedTable) -> None:
