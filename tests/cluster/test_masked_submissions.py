@@ -9,7 +9,8 @@ from safetensors.numpy import load_file
 from fedvault import Client, InvalidInputError, RefusedError, UnavailableError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
-from fedvault.client.masked_updates import PinnedRound, build_round_payload
+from fedvault.client.encoded_updates import encode_update
+from fedvault.client.masked_updates import PinnedRound
 from fedvault.masking.seeds import list_masks, negate_masks
 from fedvault.masking.streams import add_masks
 from fedvault.shards.fingerprints import compute_fingerprint
@@ -188,16 +189,16 @@ def test_second_adapter_stays_masked(cluster, tmp_path):
     payloads, client = [], cluster.get_client(MEMBER)
 
     async def record_payload(*arguments):
-        payloads.append(await build_round_payload(*arguments))
+        payloads.append(await encode_update(*arguments))
         return payloads[-1]
 
-    with mock.patch("fedvault.client.signed_updates.build_round_payload", record_payload):
+    with mock.patch("fedvault.client.submission.encode_update", record_payload):
         with Client(copy_home(cluster.get_home(MEMBER), tmp_path / "home")) as copy:
             submit_until_uploaded(copy, cluster.create_update(MEMBER, 2), 1)
         client.submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT)
     parameters = PinnedRound.from_head(client.session.ledger.head).get_mask_parameters(client.session)
-    masks = negate_masks(list_masks(parameters, MEMBER, payloads[1].seeds))
-    uncertified, certified = (get_words(item.content, parameters.element_count).copy() for item in payloads)
+    masks = negate_masks(list_masks(parameters, MEMBER, payloads[1].masker.seeds))
+    uncertified, certified = (item.shards.decrypt_words(0).view("<i4").copy() for item in payloads)
     assert is_uniform(uncertified - certified)
     for words in (uncertified, certified):
         add_masks(words.view("<u4"), 0, masks)

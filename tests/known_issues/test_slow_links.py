@@ -34,7 +34,9 @@ def test_upload_of_a_shard_continues_after_a_connection_reset():
             raise UnavailableError("the connection is lost")
 
     pool, node = SimpleNamespace(call=call_node), SimpleNamespace(endpoint=None)
-    encoded = SimpleNamespace(table=b"", shards=[bytes(BODY_BYTES)])
+    shards = SimpleNamespace(table=b"", geometry=SimpleNamespace(shard_bytes=BODY_BYTES))
+    shards.read_range = lambda index, start, end: bytes(end - start)
+    encoded = SimpleNamespace(shards=shards)
     for _ in range(10):
         with suppress(UnavailableError):
             asyncio.run(send_shard(pool, encoded, None, node, 0))

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.masking import PROJECTION_BYTES
-from fedvault.formats.spec import AdapterSpec, TensorSpec, build_masked_header
+from fedvault.formats.spec import AdapterSpec, TensorSpec
 from fedvault.formats.state import ModelReference, RoundState, UpdateEntry
 from fedvault.masking import seeds as seed_lists
 from fedvault.masking.decision import decide_masked_round, derive_baseline
@@ -16,10 +16,11 @@ from fedvault.masking.inspection import inspect_update
 from fedvault.masking.layout import SliceLayout
 from fedvault.masking.projection import project_slices
 from fedvault.masking.rounds import MaskParameters, open_masked_round
-from fedvault.masking.sender import get_words, mask_update
+from fedvault.masking.sender import get_words
 from fedvault.masking.streams import add_masks
 from fedvault.masking.sums import unmask_slice
 from tests.support.consortium import create_digest, create_genesis
+from tests.support.masked_words import mask_update
 
 # Three slices, of which the last is partial.
 TENSOR_SIZES = (30_000, 40_000, 1_001)
@@ -79,11 +80,12 @@ class MaskedArithmetic:
         )
 
     def mask_update(self, name, update, map_function=map, pair_words=None):
-        count = self.layout.element_count
-        output = memoryview(bytearray(len(build_masked_header(count)) + 4 * count))
-        arguments = name, get_secret(name), update, self.parent, bytes(32), output, map_function
-        masked = mask_update(self.parameters, self.layout, *arguments, pair_words)
-        return Submission(masked.fingerprint, masked.masking, masked.seeds, get_words(output, count))
+        fingerprint = blake3(update.tobytes()).digest()
+        arguments = name, get_secret(name), update, self.parent, fingerprint, map_function, pair_words
+        masked = mask_update(self.parameters, *arguments)
+        return Submission(
+            masked.fingerprint, masked.masking, masked.seeds, get_words(masked.payload, len(update))
+        )
 
     def add_masks(self, words, masks):
         words = words.copy()

@@ -6,11 +6,12 @@ from msgspec.structs import replace
 from fedvault.formats.statements import MaskedProtection
 from fedvault.masking.layout import SliceLayout
 from fedvault.masking.seeds import verify_released_seeds
-from fedvault.masking.sender import get_words, mask_update
+from fedvault.masking.sender import get_words
 from fedvault.masking.sums import unmask_slice
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.support.bundles import AuditedConsortium
 from tests.support.consortium import create_digest
+from tests.support.masked_words import mask_update
 
 
 class MaskedConsortium(AuditedConsortium):
@@ -26,20 +27,17 @@ class MaskedConsortium(AuditedConsortium):
         member, head, payload = f"member-{member_index:02}", self.head, payload or self.create_payload()
         parent, update = self.get_parent_elements(), self.layout.get_elements(payload)
         self.deltas[head.state.round.number, member] = update.astype(np.float64) - parent
-        output = memoryview(bytearray(self.genesis.masked_shape.length))
         masked = mask_update(
             self.get_mask_parameters(head),
-            self.slice_layout,
             member,
             create_digest(member, "decryption"),
             update,
             parent,
             compute_fingerprint(payload),
-            output,
         )
         if forge_payload:
-            forge_payload(output)
-        fingerprint = self.add_payload(bytes(output), self.genesis.masked_shape)
+            forge_payload(masked.payload)
+        fingerprint = self.add_payload(bytes(masked.payload), self.genesis.masked_shape)
         statement = self.create_update(head, member, fingerprint=fingerprint).signed.statement
         protection = MaskedProtection(statement.wrapped_key, replace(masked.masking, **masking_fields))
         record = self.create_update_record(head, replace(statement, protection=protection), masked.seeds)

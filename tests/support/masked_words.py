@@ -6,11 +6,13 @@ import numpy as np
 from blake3 import blake3
 from msgspec.structs import replace
 
-from fedvault.formats.blobs import PayloadShape
+from fedvault.formats.blobs import PayloadShape, get_parts
 from fedvault.formats.masking import MAX_ATTEMPT, PROJECTION_BYTES, SEED_BYTES, Masking
 from fedvault.formats.spec import build_masked_header
+from fedvault.masking.layout import SliceLayout
 from fedvault.masking.projection import is_within_limit, project_slices
 from fedvault.masking.seeds import compute_challenge, hash_seeds, list_masks
+from fedvault.masking.sender import UpdateMasker, get_words
 from fedvault.masking.streams import add_masks
 from fedvault.shards.fingerprints import combine_slice_hashes, hash_slices
 
@@ -24,6 +26,24 @@ class MaskedWords:
     fingerprint: bytes
     masking: Masking
     seeds: bytes
+
+
+def mask_update(parameters, member, secret, update, parent, fingerprint, map_function=map, pair_words=None):
+    """Return the whole result of a correct sender, without its unmasked words. The payload is writable."""
+    masker = UpdateMasker(parameters, member, secret, update, parent, fingerprint, map_function, pair_words)
+    shape, layout = masker.shape, SliceLayout(parameters.element_count)
+    payload = memoryview(bytearray(shape.length))
+
+    def write_slice(index):
+        parts = get_parts(payload, shape.locate_slice(index))
+        for output, part in zip(parts, masker.mask_slice(index), strict=True):
+            output[:] = part
+
+    list(map_function(write_slice, range(shape.slice_count)))
+    fingerprint = combine_slice_hashes(shape, hash_slices(shape, payload))
+    words = get_words(payload, shape.element_count)
+    masking = masker.add_projection(fingerprint, lambda i: words[layout.locate_elements(i)], map_function)
+    return MaskedWords(None, payload, fingerprint, masking, masker.seeds)
 
 
 def replace_pair_seeds(parameters, seeds, peers, generator):

@@ -159,7 +159,7 @@ def derive_own_content_keys(session: Session, statement: Statement) -> list[byte
         session.genesis.consortium_id,
         statement.blob.header,
         statement.key_generation,
-        statement.fingerprint,
+        statement.key_context,
     )
     return [derive_content_key(item, *context) for item in reversed(session.home.load_secrets("decryption"))]
 

@@ -1,7 +1,8 @@
-"""The payload that a round certifies for an update: the update itself, or its masked words."""
+"""What a masked round pins, and the masking of an update for it."""
 
 import asyncio
 from dataclasses import dataclass
+from functools import partial
 from typing import TYPE_CHECKING
 
 from blake3 import blake3
@@ -11,38 +12,16 @@ from fedvault.client.session import Session
 from fedvault.client.signing_keys import find_decryption_secret
 from fedvault.client.updates import NewUpdate
 from fedvault.errors import InvalidInputError
-from fedvault.formats.blobs import PayloadShape
 from fedvault.formats.config import Config
-from fedvault.formats.masking import MaskedRound, Masking
+from fedvault.formats.masking import MaskedRound
 from fedvault.formats.requests import MaskedRoundQuery
 from fedvault.formats.state import RoundState
 from fedvault.ledger.heads import Head
-from fedvault.runtime.host_resources import count_usable_cores
-from fedvault.runtime.loop import FallbackExecutor
 from fedvault.runtime.tasks import set_stage
 
 if TYPE_CHECKING:
-    from fedvault.client.pair_masks import PairMasks
     from fedvault.masking.rounds import MaskParameters
-
-# With more threads, the kernels mostly wait for the interpreter lock.
-MAX_THREAD_COUNT = 4
-
-
-@dataclass(frozen=True, slots=True)
-class RoundPayload:
-    """The bytes to certify, with their hashes. Only inspectors may get `seeds`."""
-
-    content: memoryview
-    shape: PayloadShape
-    slice_hashes: list[bytes]
-    fingerprint: bytes
-    masking: Masking | None = None
-    seeds: bytes = b""
-
-    @classmethod
-    def from_update(cls, update: NewUpdate) -> "RoundPayload":
-        return cls(update.payload, update.shape, update.slice_hashes, update.fingerprint)
+    from fedvault.masking.sender import UpdateMasker
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,51 +58,25 @@ async def fetch_pinned_round(session: Session, head: Head, state: RoundState) ->
     return PinnedRound(state, config, masked_round)
 
 
-def _mask_update(
-    session: Session,
-    pinned: PinnedRound,
-    update: NewUpdate,
-    parent: memoryview,
-    pair_masks: "PairMasks | None",
-) -> RoundPayload:
+async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate) -> "UpdateMasker":
+    """Equal arguments give equal bytes, also in another process, so a retry is never a conflict."""
     from fedvault.adapters.payload import PayloadLayout
-    from fedvault.masking.layout import SliceLayout
-    from fedvault.masking.sender import mask_update
-    from fedvault.runtime.blas import limit_blas_threads
+    from fedvault.masking.sender import UpdateMasker
 
-    definition, member = session.definition, session.home.name
-    parameters, layout = pinned.get_mask_parameters(session), PayloadLayout(definition.spec)
+    parent, member = await read_parent_payload(session, pinned.state, update), session.home.name
+    set_stage("masking the update")
+    parameters, layout = pinned.get_mask_parameters(session), PayloadLayout(session.definition.spec)
     if not layout.matches(update.payload):
         raise InvalidInputError("the update does not match the adapter spec, so it cannot be masked")
     secret = find_decryption_secret(session.home, parameters.public_keys[member], "that the round pins")
-    output = session.buffers.allocate(definition.masked_shape.length)
-    with limit_blas_threads(), FallbackExecutor(min(count_usable_cores(), MAX_THREAD_COUNT)) as executor:
-        masked = mask_update(
-            parameters,
-            SliceLayout(definition.spec.element_count),
-            member,
-            secret,
-            layout.get_elements(update.payload),
-            session.model_layout.get_elements(parent),
-            update.fingerprint,
-            output,
-            executor.map,
-            pair_masks.get_ready_words() if pair_masks else None,
+    masks = session.take_pair_masks()
+    pair_words = masks.get_ready_words() if masks and masks.context == parameters.context else None
+    elements = layout.get_elements(update.payload), session.model_layout.get_elements(parent)
+    return await session.kernel_threads.run_kernel(
+        partial(
+            UpdateMasker, parameters, member, secret, *elements, update.fingerprint, pair_words=pair_words
         )
-    shape = definition.masked_shape
-    return RoundPayload(output, shape, masked.slice_hashes, masked.fingerprint, masked.masking, masked.seeds)
-
-
-async def build_round_payload(session: Session, pinned: PinnedRound, update: NewUpdate) -> RoundPayload:
-    """Equal arguments give equal bytes, also in another process, so a retry is never a conflict."""
-    if pinned.masked_round is None:
-        return RoundPayload.from_update(update)
-    parent = await read_parent_payload(session, pinned.state, update)
-    set_stage("masking the update")
-    pair_masks = session.take_pair_masks()
-    if pair_masks and pair_masks.context != pinned.masked_round.context:
-        pair_masks = None
-    return await asyncio.to_thread(_mask_update, session, pinned, update, parent, pair_masks)
+    )
 
 
 async def prepare_pair_masks(session: Session, head: Head) -> None:

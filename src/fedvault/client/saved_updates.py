@@ -3,9 +3,10 @@
 import asyncio
 from contextlib import suppress
 
+from fedvault.client.encoded_updates import EncodedUpdate, encode_again
 from fedvault.client.results import Certificate
 from fedvault.client.session import Session
-from fedvault.client.signed_updates import EncodedUpdate, encode_again, send_shard
+from fedvault.client.signed_updates import send_shard
 from fedvault.client.signing_keys import load_submit_key
 from fedvault.client.updates import NewUpdate
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError

@@ -8,6 +8,7 @@ from functools import cached_property, partial
 from typing import TYPE_CHECKING
 
 from fedvault.client.ancestries import AncestryReader
+from fedvault.client.kernel_threads import KernelThreads
 from fedvault.client.model_cache import ModelCache
 from fedvault.client.outcomes import OutcomeReader
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
@@ -28,6 +29,7 @@ from fedvault.remote.shard_writer import rank_upload_nodes
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.host_resources import omit_memory_from_core_dumps
+from fedvault.runtime.spools import MAX_MEMORY_BYTES, Spool, create_spool
 from fedvault.runtime.tasks import gather_all, start_background_task
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.link_limit import TrafficClass
@@ -95,6 +97,7 @@ class Session:
         self.ancestries = AncestryReader(self.ledger)
         self.outcomes = OutcomeReader(self.ledger, home)
         self.buffers = BufferPool(IDLE_BUFFER_PAYLOADS * self.genesis.update_length)
+        self.kernel_threads = KernelThreads()
         self.downloads = Transfers(self.pool)
         self.uploads = Transfers(self.pool, UPLOAD, health=self.downloads.health)
         self.model_reader = ShardReader(self.downloads, self.genesis.consortium_id)
@@ -154,13 +157,14 @@ class Session:
         shape = self.definition.masked_shape if config.is_masked else self.definition.update_shape
         return Geometry(BlobHeader(0, self.home.name, shape, config.storage.code))
 
+    def create_spool(self, length: int) -> Spool:
+        return create_spool(length, self.buffers, self.home.directory)
+
     def prefault_buffers(self) -> None:
         """Map the pages of a submission's payload and shards. Call it on a thread, after `open_task`."""
         geometry = self._get_update_geometry()
         sizes, buffers = [self.definition.update_length, geometry.shard_count * geometry.shard_bytes], []
-        if self.ledger.head.round_config.is_masked:
-            sizes.append(self.definition.masked_shape.length)
-        for size in sizes:
+        for size in (size for size in sizes if size <= MAX_MEMORY_BYTES):
             # memset releases the GIL. The buffers return to the pool when the call ends.
             # If memory is short, the submission's own allocation reports it.
             with suppress(OSError, MemoryError):
@@ -251,6 +255,7 @@ class Session:
 
     async def close(self) -> None:
         self.take_pair_masks()
+        self.kernel_threads.close()
         await asyncio.gather(self.pool.close(), self.query_pool.close())
         self.buffers.max_idle_bytes = 0
         self.buffers.trim_idle_buffers(0)

@@ -13,6 +13,7 @@ from dataclasses import replace
 from functools import partial
 from typing import TypeVar
 
+from fedvault.client.encoded_updates import encode_update
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.masked_updates import PinnedRound
 from fedvault.client.near_copies import NearCopyCheck
@@ -29,7 +30,7 @@ from fedvault.client.reservations import RESERVATION_STAGE, reserve_at_validator
 from fedvault.client.results import Certificate
 from fedvault.client.saved_updates import confirm_saved
 from fedvault.client.session import Session
-from fedvault.client.signed_updates import SignedUpdate, encode_update
+from fedvault.client.signed_updates import SignedUpdate
 from fedvault.client.signing_keys import check_member_home, load_decryption_secret, load_submit_key
 from fedvault.client.submission_steps import (
     Step,
@@ -165,7 +166,7 @@ class Submission:
                         assert self.signed and isinstance(proof.record, UpdateRecord)
                         # The wrapped key is random, so an equal statement is this call's. An earlier
                         # certificate may be revoked by now.
-                        if proof.record.signed.statement == self.signed.encoded.statement:
+                        if proof.record.signed.statement == self.signed.statement:
                             return await self._confirm_saved(proof, None)
                         await self._confirm_head()
                         return await self._confirm_saved(proof, self.head)
@@ -298,7 +299,7 @@ class Submission:
             )
 
     async def _reserve_in_home(self, signed: SignedUpdate) -> None:
-        statement = signed.encoded.statement
+        statement = await signed.complete_statement()
         holders = list_holders(item for _, item in sorted(signed.upload.receipts.items()))
         stored = StoredUpdate(statement, holders, signed.encoded.reference)
         write = partial(reserve_round, self.session.home, self.round_id, statement.fingerprint, stored)

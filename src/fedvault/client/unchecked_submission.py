@@ -3,13 +3,14 @@
 from contextlib import suppress
 from dataclasses import replace
 
+from fedvault.client.encoded_updates import encode_update
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.masked_updates import PinnedRound, fetch_pinned_round
 from fedvault.client.near_copies import NearCopyCheck
 from fedvault.client.replays import check_version_1_use
 from fedvault.client.results import Certificate
 from fedvault.client.session import Session
-from fedvault.client.signed_updates import SignedUpdate, encode_update
+from fedvault.client.signed_updates import SignedUpdate
 from fedvault.client.submission import Submission, find_target_round
 from fedvault.client.updates import NewUpdate
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
@@ -55,6 +56,7 @@ async def _send_conflicting_update(submission: _UncheckedSubmission, entry: Upda
                 await signed.certify()
     certified = (await ledger.get_record(entry.ledger_index)).record
     assert isinstance(certified, UpdateRecord)
+    await signed.complete_statement()
     try:
         await ledger.submit_record(EvidenceRecord(certified.signed, signed.sign_request(())))
     except (RefusedError, InvalidInputError) as error:

@@ -64,6 +64,11 @@ class Statement(Struct, frozen=True):
         return self.masking.adapter_fingerprint if self.masking else self.fingerprint
 
     @property
+    def key_context(self) -> bytes:
+        """What its sender's content key derives from. A salt, unlike a fingerprint, precedes the masking."""
+        return self.masking.salt if self.masking else self.fingerprint
+
+    @property
     def inspection_claim(self) -> tuple[RoundId, str, bytes, Masking | None]:
         """What an inspector signs. It omits the encryption, which a retry may change."""
         return self.round_id, self.member, self.fingerprint, self.masking
@@ -86,7 +91,10 @@ class Statement(Struct, frozen=True):
 
 
 class SignedStatement(Struct, frozen=True, tag="statement"):
-    """An upload authorization: a submit key's signature that lets storage nodes take an update's shards."""
+    """An upload authorization: a submit key's signature that lets storage nodes take an update's shards.
+
+    Only inspectors read a masked update's attempt and projection. Other recipients may get zeros instead.
+    """
 
     statement: Statement
     signature: Signature

@@ -27,12 +27,15 @@ def _exchange_keys(private_key: X25519PrivateKey, public_key: bytes) -> bytes:
         return bytes(SEED_BYTES)
 
 
-def derive_salt(secret: bytes, context: bytes, words_hash: bytes, adapter_fingerprint: bytes) -> bytes:
+def derive_salt(
+    secret: bytes, context: bytes, adapter_fingerprint: bytes, norm: float, clip_factor: float
+) -> bytes:
     """Two different updates of one round must not share a self seed, or their difference is readable.
 
-    Two adapters can round to the same words. Their masked fingerprints must still differ, to be a conflict.
+    The arguments determine the words, because `context` covers the parent and the step. Two adapters can
+    round to the same words. Their masked fingerprints must still differ, to be a conflict.
     """
-    return _derive_secret(Tag.SEED_SALT, secret, (context, words_hash, adapter_fingerprint))
+    return _derive_secret(Tag.SEED_SALT, secret, (context, adapter_fingerprint, norm, clip_factor))
 
 
 def derive_seeds(parameters: MaskParameters, member: str, secret: bytes, salt: bytes) -> bytes:

@@ -2,14 +2,13 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
+from typing import Any, Protocol
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedvault.aggregation.kernels import Elements
 from fedvault.formats.blobs import PayloadShape, get_parts
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.masking import MAX_ATTEMPT, PROJECTION_BYTES, SEED_BYTES, Masking
@@ -30,17 +29,14 @@ from fedvault.masking.seeds import (
     negate_masks,
 )
 from fedvault.masking.streams import Words, add_masks
-from fedvault.shards.fingerprints import combine_slice_hashes, hash_slice
 
 
-@dataclass(frozen=True, slots=True)
-class MaskedUpdate:
-    """The hashes of a masked payload, its public claims, and the SeedList, which only inspectors may get."""
+class ElementReader(Protocol):
+    """Flat elements, such as an array."""
 
-    fingerprint: bytes
-    slice_hashes: list[bytes]
-    masking: Masking
-    seeds: bytes
+    def __getitem__(self, elements: slice, /) -> NDArray[Any]: ...
+
+    def __len__(self) -> int: ...
 
 
 def get_words(payload: Buffer, element_count: int) -> Words:
@@ -51,7 +47,7 @@ def get_words(payload: Buffer, element_count: int) -> Words:
 class _Delta:
     """An update's difference from its parent. The arrays are the thread's scratch arrays."""
 
-    def __init__(self, layout: SliceLayout, update: Elements, parent: NDArray[np.float32]) -> None:
+    def __init__(self, layout: SliceLayout, update: ElementReader, parent: ElementReader) -> None:
         self._layout, self._update, self._parent = layout, update, parent
 
     def _compute_values(self, index: int) -> NDArray[np.float64]:
@@ -81,69 +77,73 @@ def list_pair_masks(parameters: MaskParameters, member: str, secret: bytes) -> l
     return masks
 
 
-def mask_update(
-    parameters: MaskParameters,
-    layout: SliceLayout,
-    member: str,
-    secret: bytes,
-    update: Elements,
-    parent: NDArray[np.float32],
-    adapter_fingerprint: bytes,
-    output: memoryview,
-    map_function: MapFunction = map,
-    pair_words: Words | None = None,
-) -> MaskedUpdate:
-    """Write the masked payload to `output`, which has `Definition.masked_shape.length` bytes.
+class UpdateMasker:
+    """The masked payload of one update. Equal arguments give equal results.
 
     `update` and `parent` are the flat elements, and `secret` is that of the member's pinned decryption key.
-    Equal arguments give equal results. Raise InvalidInputError for a non-finite update or another secret.
+    Raise InvalidInputError for a non-finite update or another secret.
     `pair_words` is the sum of `list_pair_masks` for any number of the first slices. It only saves time.
+
+    `masking` lacks the attempt and the projection, which depend on the whole payload. Only inspectors may
+    get `seeds`.
     """
-    header, indexes = build_masked_header(layout.element_count), range(layout.slice_count)
-    shape, delta = PayloadShape(len(header), layout.element_count, 4), _Delta(layout, update, parent)
-    output[: len(header)], words = header, get_words(output, layout.element_count)
-    norm = round_norm(math.sqrt(math.fsum(map_function(delta.sum_squares, indexes))))
-    clip_factor = parameters.select_clip_factor(member, norm)
-    quantize_slice = partial(delta.quantize_slice, parameters.compute_multiplier(member, clip_factor))
 
-    def get_slice(index: int) -> Words:
-        return words[layout.locate_elements(index)]
+    def __init__(
+        self,
+        parameters: MaskParameters,
+        member: str,
+        secret: bytes,
+        update: ElementReader,
+        parent: ElementReader,
+        adapter_fingerprint: bytes,
+        map_function: MapFunction = map,
+        pair_words: ElementReader | None = None,
+    ) -> None:
+        self._member, self._pair_words = member, pair_words
+        self._layout = layout = SliceLayout(parameters.element_count)
+        self._header = build_masked_header(layout.element_count)
+        self.shape = PayloadShape(len(self._header), layout.element_count, 4)
+        delta, context = _Delta(layout, update, parent), parameters.context
+        norm = round_norm(math.sqrt(math.fsum(map_function(delta.sum_squares, range(layout.slice_count)))))
+        clip_factor = parameters.select_clip_factor(member, norm)
+        multiplier = parameters.compute_multiplier(member, clip_factor)
+        self._quantize_slice = partial(delta.quantize_slice, multiplier)
+        self._limit = parameters.compute_limit(member, norm, clip_factor)
+        salt = derive_salt(secret, context, adapter_fingerprint, norm, clip_factor)
+        self.seeds = derive_seeds(parameters, member, secret, salt)
+        self._masks = list_masks(parameters, member, self.seeds)
+        self._self_mask = self._masks[parameters.indexes[member]]
+        fields = (hash_seeds(self.seeds),), 0, bytes(PROJECTION_BYTES), adapter_fingerprint
+        self.masking = Masking(context, norm, clip_factor, salt, *fields)
 
-    def write_slice(index: int) -> bytes:
-        get_slice(index)[:] = quantize_slice(index)
-        return hash_slice([get_slice(index).view(np.uint8).data])
-
-    def mask_slice(index: int) -> bytes:
-        elements, block = layout.locate_elements(index), get_slice(index)
-        if pair_words is not None and elements.stop <= len(pair_words):
-            block += pair_words[elements]
-            add_masks(block, index, [masks[parameters.indexes[member]]])
+    def mask_slice(self, index: int) -> list[memoryview]:
+        """Return the parts of a slice of the masked payload, which the thread's next call overwrites."""
+        elements, words = self._layout.locate_elements(index), self._quantize_slice(index)
+        if self._pair_words is not None and elements.stop <= len(self._pair_words):
+            words += self._pair_words[elements]
+            add_masks(words, index, [self._self_mask])
         else:
-            add_masks(block, index, masks)
-        return hash_slice(get_parts(output, shape.locate_slice(index)))
+            add_masks(words, index, self._masks)
+        return [words.view(np.uint8).data, *get_parts(self._header, self.shape.locate_slice(index)[1:])]
 
-    def project_words(read_slice: Callable[[int], Words]) -> bytes:
-        def project_group(group: range) -> bytes:
-            return project_slices(
-                challenge, ((layout.locate_elements(i).start, read_slice(i)) for i in group)
-            )
+    def add_projection(
+        self, fingerprint: bytes, read_words: Callable[[int], Words], map_function: MapFunction = map
+    ) -> Masking:
+        """Return the complete claims, given the masked payload's fingerprint and the words of its slices."""
 
-        return add_projections(map_function(project_group, layout.group_indexes()))
+        def project_words(challenge: bytes, read_slice: Callable[[int], Words]) -> bytes:
+            def project_group(group: range) -> bytes:
+                slices = ((self._layout.locate_elements(index).start, read_slice(index)) for index in group)
+                return project_slices(challenge, slices)
 
-    words_hash = hash_slice(map_function(write_slice, indexes))
-    salt = derive_salt(secret, parameters.context, words_hash, adapter_fingerprint)
-    seeds = derive_seeds(parameters, member, secret, salt)
-    masks, limit = list_masks(parameters, member, seeds), parameters.compute_limit(member, norm, clip_factor)
-    slice_hashes = list(map_function(mask_slice, indexes))
-    fingerprint = combine_slice_hashes(shape, slice_hashes)
-    for attempt in range(MAX_ATTEMPT + 1):
-        fields = (hash_seeds(seeds),), attempt, bytes(PROJECTION_BYTES), adapter_fingerprint
-        masking = Masking(parameters.context, norm, clip_factor, salt, *fields)
-        challenge = compute_challenge(member, fingerprint, masking)
-        if is_within_limit(project_words(quantize_slice), limit):
-            masking = replace(masking, projection=project_words(get_slice))
-            return MaskedUpdate(fingerprint, slice_hashes, masking, seeds)
-    raise AssertionError(f"no attempt has a projection within limit={limit}")
+            return add_projections(map_function(project_group, self._layout.group_indexes()))
+
+        for attempt in range(MAX_ATTEMPT + 1):
+            masking = replace(self.masking, attempt=attempt)
+            challenge = compute_challenge(self._member, fingerprint, masking)
+            if is_within_limit(project_words(challenge, self._quantize_slice), self._limit):
+                return replace(masking, projection=project_words(challenge, read_words))
+        raise AssertionError(f"no attempt has a projection within limit={self._limit}")
 
 
 def open_update(

@@ -95,6 +95,8 @@ def test_round_matches_the_specification(delta_bits, max_code):
         words = np.rint(values).astype(np.int64)
         total += words
         seeds, secret = [], get_secret(name)
+        fields = [context, masking.adapter_fingerprint, masking.norm, masking.clip_factor]
+        assert masking.salt == compute_hash("seed-salt", fields, key=secret)
         for peer in names:
             public_key = X25519PublicKey.from_public_bytes(round_.config.trainers[peer].decryption_key)
             shared_secret = X25519PrivateKey.from_private_bytes(secret).exchange(public_key)

@@ -11,9 +11,7 @@ from fedvault.formats.requests import AnnounceUpdate
 from fedvault.formats.round_records import MaskedUpdateRecord
 from fedvault.formats.statements import MaskedProtection, Statement
 from fedvault.masking.bounds import round_norm
-from fedvault.masking.layout import SliceLayout
 from fedvault.masking.seeds import derive_seeds
-from fedvault.masking.sender import mask_update
 from fedvault.remote.inspectors import collect_approvals
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import encode_payload
@@ -21,7 +19,7 @@ from fedvault.shards.fingerprints import hash_slices
 from fedvault.shards.hashes import compute_shard_root
 from tests.simulation.rounds.masked.surroundings import MemoryLedgerClient, MemoryPool
 from tests.support.consortium import create_digest, get_key
-from tests.support.masked_words import MaskedWords, mask_words, replace_pair_seeds
+from tests.support.masked_words import mask_update, mask_words, replace_pair_seeds
 
 DELTA_DEVIATION, OVERSIZE_FACTOR = 1e-3, 1000
 MAX_ARRIVAL_SECONDS = 3.0
@@ -37,12 +35,11 @@ class Trainer:
         self._secret = create_digest(name, "decryption")
 
     def _mask_delta(self, parameters, parent, delta):
-        genesis, name, kind = self._simulation.genesis, self._name, self._kind
+        name, kind = self._name, self._kind
         if kind in (None, "revoking", "oversized", "false_announcement", "wrong_key"):
-            payload = memoryview(bytearray(genesis.masked_shape.length))
-            arguments = name, self._secret, parent + delta, parent, self._generator.bytes(32), payload
-            result = mask_update(parameters, SliceLayout(genesis.spec.element_count), *arguments)
-            return MaskedWords(None, payload, result.fingerprint, result.masking, result.seeds)
+            return mask_update(
+                parameters, name, self._secret, parent + delta, parent, self._generator.bytes(32)
+            )
         seeds = derive_seeds(parameters, name, self._secret, self._generator.bytes(32))
         peers = [peer for peer in parameters.indexes if peer != name]
         false_peers = {"replaced_key": peers, "false_pair_seed": [self._simulation.generator.choice(peers)]}
