@@ -1,5 +1,6 @@
 """What a client sends in a masked round, and who can open it."""
 
+import asyncio
 from unittest import mock
 
 import numpy as np
@@ -9,10 +10,12 @@ from safetensors.numpy import load_file
 from fedvault import Client, InvalidInputError, RefusedError, UnavailableError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
-from fedvault.client.encoded_updates import encode_update
+from fedvault.client.encoded_updates import EncodedUpdate, encode_update
 from fedvault.client.masked_updates import PinnedRound
+from fedvault.home.signing_log import read_reservation
 from fedvault.masking.seeds import list_masks, negate_masks
 from fedvault.masking.streams import add_masks
+from fedvault.remote.shard_writer import Upload
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, Cluster, copy_home, run_cli, wait_until, write_sliced_layout
@@ -21,7 +24,7 @@ from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.faulty_aggregators import shorten_seed_timeout
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
 from tests.support.faulty_servers import run_faulty
-from tests.support.interrupted_submissions import submit_until_uploaded
+from tests.support.interrupted_submissions import CrashError, submit_until_uploaded
 from tests.support.masked_rounds import INSPECTORS, MASKED, MaskedRound
 from tests.support.storage import get_shard_root, locate_shards
 
@@ -356,3 +359,31 @@ def test_near_copy_of_a_decided_adapter_is_refused_on_another_parent(cluster):
     with pytest.raises(RefusedError, match="nearly equals that of round 1"):
         submit_blend(0.03)
     assert submit_blend(0.3).round_number == 3
+
+
+def test_shards_are_stored_before_the_projection_and_certified_only_with_it(cluster):
+    """The first call ends between its upload and its projection. Nothing binds the round until the retry."""
+    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
+    uploads, complete_upload, is_stored = [], Upload.complete, asyncio.Event()
+
+    async def record_upload(upload, config):
+        receipts = await complete_upload(upload, config)
+        uploads.append(upload)
+        is_stored.set()
+        return receipts
+
+    async def crash_after_upload(encoded, session):
+        await is_stored.wait()
+        raise CrashError
+
+    with mock.patch.object(Upload, "complete", record_upload):
+        with (
+            mock.patch.object(EncodedUpdate, "complete_statement", crash_after_upload),
+            pytest.raises(CrashError),
+        ):
+            client.submit_update(update, 1, timeout=TIMEOUT)
+        assert read_reservation(client.home, 1) is None and not client.get_round().updates
+        with Client(cluster.get_home(MEMBER)) as restarted:
+            assert restarted.finish_update(restarted.get_model(), timeout=TIMEOUT).round_number == 1
+    assert uploads[0].blob == uploads[-1].blob
+    assert len(cluster.run_round(cluster.members[1:]).manifest.inputs) == len(cluster.members)

@@ -313,6 +313,7 @@ def test_recent_sketches_keep_the_latest_ones_in_a_bounded_file(create_cluster):
 def test_sketch_has_the_values_of_release_0_3():
     sketch = compute_sketch(np.arange(200_000, dtype=np.float32) % 251)
     assert blake3(sketch).hexdigest()[:16] == "64d6680e57e56521"
+    assert compute_sketch(np.arange(200_000, dtype=np.float32) % 251, uses_blas=True) == sketch
 
 
 def test_signed_update_stays_in_the_outbox_while_its_key_is_missing(cluster):

@@ -103,7 +103,7 @@ class EncodedUpdate:
             with limit_blas_threads():
                 return masker.add_projection(statement.fingerprint, self.shards.decrypt_words, map_function)
 
-        masking = await session.kernel_threads.run_kernel(add_projection)
+        masking = await session.kernel_threads.run_kernel(add_projection, is_parallel=True)
         return replace(statement, protection=MaskedProtection(statement.wrapped_key, masking))
 
 
@@ -119,7 +119,9 @@ async def _encode_shards(
 
     consortium_id = session.genesis.consortium_id
     shards = Shards(session, BlobCipher(consortium_id, header, content_key))
-    slice_hashes = await session.kernel_threads.run_kernel(partial(shards.encode_slices, read_slice))
+    is_parallel = update.has_large_slices or (masker is not None and not masker.has_pair_words)
+    encode = partial(shards.encode_slices, read_slice)
+    slice_hashes = await session.kernel_threads.run_kernel(encode, is_parallel=is_parallel)
     blob = Blob(header, compute_shard_root(consortium_id, header, shards.table))
     return blob, combine_slice_hashes((masker or update).shape, slice_hashes), shards
 

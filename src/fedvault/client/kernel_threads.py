@@ -26,11 +26,11 @@ class KernelThreads:
     def __init__(self) -> None:
         self._executor = FallbackExecutor(min(count_usable_cores(), MAX_THREAD_COUNT), "fedvault-kernel")
 
-    def map_items(self, function: Callable[[Any], T], items: Iterable[Any]) -> Iterable[T]:
-        return self._executor.map(function, items)
+    async def run_kernel(self, kernel: Callable[[MapFunction], T], *, is_parallel: bool) -> T:
+        """Call `kernel` with a `map` that starts no further item after a cancellation.
 
-    async def run_kernel(self, kernel: Callable[[MapFunction], T]) -> T:
-        """Call `kernel` with a parallel `map`. After a cancellation, that starts no further item."""
+        Threads gain nothing if the library calls take under about 50 us, as in the coding of a small slice.
+        """
         is_cancelled = threading.Event()
 
         def map_items(function: Callable[[Any], Any], items: Iterable[Any]) -> Iterable[Any]:
@@ -39,7 +39,7 @@ class KernelThreads:
                     raise _CancelledKernelError
                 return function(item)
 
-            return self.map_items(process_item, items)
+            return (self._executor.map if is_parallel else map)(process_item, items)
 
         try:
             return await asyncio.to_thread(kernel, map_items)

@@ -72,11 +72,9 @@ async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate
     masks = session.take_pair_masks()
     pair_words = masks.get_ready_words() if masks and masks.context == parameters.context else None
     elements = layout.get_elements(update.payload), session.model_layout.get_elements(parent)
-    return await session.kernel_threads.run_kernel(
-        partial(
-            UpdateMasker, parameters, member, secret, *elements, update.fingerprint, pair_words=pair_words
-        )
-    )
+    arguments = parameters, member, secret, *elements, update.fingerprint
+    create = partial(UpdateMasker, *arguments, pair_words=pair_words)
+    return await session.kernel_threads.run_kernel(create, is_parallel=update.has_large_slices)
 
 
 async def prepare_pair_masks(session: Session, head: Head) -> None:

@@ -136,12 +136,24 @@ class NearCopyCheck:
 
         return PayloadLayout(self._session.definition.spec).get_elements(self._update.payload)
 
+    def _compute_sketch(self, elements: "Elements") -> bytes:
+        """A masked round needs BLAS anyway."""
+        from fedvault.client.sketches import compute_sketch
+        from fedvault.runtime.blas import limit_blas_threads
+
+        if self._privacy_log.privacy == "plaintext":
+            return compute_sketch(elements)
+        with limit_blas_threads():
+            return compute_sketch(elements, uses_blas=True)
+
     async def _has_same_direction(self, entry: SketchEntry, earlier: SketchEntry) -> bool:
         """For one parent. A multiple of an earlier change cancels in a multiple of the earlier sum."""
-        from fedvault.client.sketches import compute_sketch, estimate_sine
+        from fedvault.client.sketches import estimate_sine
 
         if self._parent_sketch is None:
-            self._parent_sketch = await asyncio.to_thread(compute_sketch, await self._read_parent_elements())
+            self._parent_sketch = await asyncio.to_thread(
+                self._compute_sketch, await self._read_parent_elements()
+            )
         return estimate_sine(entry.sketch, earlier.sketch, self._parent_sketch) <= NEAR_COPY_FRACTION
 
     async def _has_same_values(self, entry: SketchEntry, earlier: SketchEntry) -> bool:
@@ -187,10 +199,9 @@ class NearCopyCheck:
 
     async def _record_update(self, *, skips_checks: bool) -> None:
         from fedvault.adapters.payload import PayloadLayout
-        from fedvault.client.sketches import compute_sketch
 
         if PayloadLayout(self._session.definition.spec).matches(self._update.payload):
-            sketch = await asyncio.to_thread(compute_sketch, self._get_update_elements())
+            sketch = await asyncio.to_thread(self._compute_sketch, self._get_update_elements())
             entry = SketchEntry(self._round_state.round_id, self._update.fingerprint, sketch)
             for log, is_near_copy in (
                 (self._log, self._has_same_direction),

@@ -14,7 +14,8 @@ SUM_COUNT, ROW_ELEMENTS = 16, 31
 BLOCK_ROWS = 4096
 
 
-def compute_sketch(elements: "Elements") -> bytes:
+def compute_sketch(elements: "Elements", *, uses_blas: bool = False) -> bytes:
+    """BLAS is three times as fast, but OpenBLAS exits the process if it cannot allocate its buffer."""
     sums, step = np.zeros((SUM_COUNT, ROW_ELEMENTS), "<f8"), BLOCK_ROWS * ROW_ELEMENTS
     # einsum is several times faster if its sums run along the last axis of both operands.
     columns = np.empty((ROW_ELEMENTS, BLOCK_ROWS))
@@ -24,9 +25,11 @@ def compute_sketch(elements: "Elements") -> bytes:
         stream = blake3(start.to_bytes(8)).digest(SUM_COUNT * BLOCK_ROWS // 8)
         signs = 2.0 * np.unpackbits(np.frombuffer(stream, np.uint8)).reshape(SUM_COUNT, BLOCK_ROWS) - 1
         with np.errstate(all="ignore"):
-            columns[:] = values.reshape(BLOCK_ROWS, ROW_ELEMENTS).T
-            # `@` calls OpenBLAS, which exits the process if it cannot allocate its buffer.
-            sums += np.einsum("ij,kj->ik", signs, columns)
+            if uses_blas:
+                sums += signs @ values.reshape(BLOCK_ROWS, ROW_ELEMENTS).astype(np.float64)
+            else:
+                columns[:] = values.reshape(BLOCK_ROWS, ROW_ELEMENTS).T
+                sums += np.einsum("ij,kj->ik", signs, columns)
     return sums.tobytes()
 
 

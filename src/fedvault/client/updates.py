@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
+from fedvault.formats.blobs import MAX_SLICE_SEGMENTS, SEGMENT_ELEMENTS
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.spec import AdapterSpec, Dtype
 from fedvault.formats.state import RoundState
@@ -49,6 +50,10 @@ class NewUpdate:
         self.slice_hashes = hash_slices(self.shape, payload)
         self.fingerprint = combine_slice_hashes(self.shape, self.slice_hashes)
         self.fingerprints = (self.fingerprint, *list_version_1_fingerprints(genesis, payload))
+
+    @property
+    def has_large_slices(self) -> bool:
+        return self.shape.slice_elements == MAX_SLICE_SEGMENTS * SEGMENT_ELEMENTS
 
 
 def convert_fingerprints(

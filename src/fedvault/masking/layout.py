@@ -2,7 +2,7 @@
 
 from fedvault.formats.blobs import PayloadShape
 
-_GROUP_ELEMENTS = 2**20
+_GROUP_ELEMENTS = 2**21
 
 
 class SliceLayout:

@@ -100,6 +100,7 @@ class UpdateMasker:
         pair_words: ElementReader | None = None,
     ) -> None:
         self._member, self._pair_words = member, pair_words
+        self.has_pair_words = pair_words is not None and len(pair_words) == parameters.element_count
         self._layout = layout = SliceLayout(parameters.element_count)
         self._header = build_masked_header(layout.element_count)
         self.shape = PayloadShape(len(self._header), layout.element_count, 4)
