@@ -1,7 +1,6 @@
 """The steps of docs/founding.md, with one directory per organization and only public files between them."""
 
 import base64
-import shutil
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -9,61 +8,16 @@ from contextlib import ExitStack
 import pytest
 
 from fedvault.home.directory import read_genesis
+from fedvault.home.identity import read_public_file
+from fedvault.ledger.config_rules import list_endpoints
 from fedvault.local_cluster.ports import reserve_ports
+from tests.cluster.founding_support import (
+    MASKED_CONFIG,
+    MEMBERS,
+    NEUTRALS,
+    found_consortium,
+)
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL, run_cli
-
-MEMBERS = ["north", "east", "south", "west"]
-MASKED_CONFIG = "[aggregation]\n[storage]\nparity_shards = 1\n" + "".join(
-    f'[[members]]\nname = "{name}"\nweight = {weight}\n' for weight, name in enumerate(MEMBERS, 1)
-)
-PLAINTEXT_CONFIG = MASKED_CONFIG.replace(
-    "[storage]", 'privacy = "plaintext"\naggregators = ["north"]\n[storage]'
-)
-NEUTRALS = ["notary", "registry", "university"]
-
-
-def found_consortium(root, base_port, inspectors=()):
-    shared, model = root / "shared", ("--model", SMALL_MODEL)
-    shared.mkdir()
-
-    def run_step(name, *arguments):
-        (root / name).mkdir(exist_ok=True)
-        return run_cli("found", *arguments, "--home", "home", "--json", cwd=root / name).json
-
-    for index, name in enumerate(MEMBERS):
-        options = ("--host", "127.0.0.1", "--base-port", base_port + 3 * index, "--storage-nodes", 1)
-        run_step(name, "member", "--name", name, "--region", f"region-{name}", *options)
-    run_step("audit", "auditor", "--name", "audit")
-    for port, name in enumerate(inspectors, base_port + 3 * len(MEMBERS)):
-        run_step(name, "inspector", "--name", name, "--host", "127.0.0.1", "--port", port)
-    public_files = [
-        shutil.copy(root / name / "home/public.json", shared / f"{name}.json")
-        for name in [*MEMBERS, "audit", *inspectors]
-    ]
-    (shared / "consortium.toml").write_text(MASKED_CONFIG if inspectors else PLAINTEXT_CONFIG)
-    run_cli(
-        "found",
-        "draft",
-        *public_files,
-        "--config",
-        "consortium.toml",
-        *model,
-        "--output",
-        "draft",
-        cwd=shared,
-    )
-    consortium_id = run_step("audit", "keys", shared / "draft", "--output", shared / "proposal")[
-        "consortium_id"
-    ]
-    approvals = [shared / f"{name}.approval" for name in MEMBERS]
-    for name, approval in zip(MEMBERS, approvals, strict=True):
-        run_step(name, "approve", shared / "proposal", *model, "--output", approval)
-    run_cli("found", "merge", "proposal", *approvals, "--output", "genesis.json", cwd=shared)
-    for name in MEMBERS:
-        run_step(name, "install", shared / "genesis.json", *model, "--data-directory", "validator")
-    for name in ("audit", *inspectors):
-        assert run_step(name, "install", shared / "genesis.json")["consortium_id"] == consortium_id
-    return shared
 
 
 @pytest.mark.parametrize("inspectors", [[], NEUTRALS])
@@ -138,7 +92,7 @@ def test_draft_states_the_machines_readers_tolerance_and_burst_time(tmp_path):
     config.write_text(config.read_text().replace("link_mbit", "weight = 1\nlink_mbit"))
     result = run_cli(*command).json
     genesis = read_genesis(tmp_path / "draft")
-    assert genesis.config.active_aggregators["north"].other_addresses == ("north.example:7406", "north:1")
+    assert genesis.config.active_aggregators["north"].other_addresses == ("north.example:7401", "north:1")
     assert result["update_readers"] == [*sorted(MEMBERS), "audit"]
     # A member sends 1.5 updates as 8+4 shards, and receives the model.
     expected = 2.5 * genesis.update_length / 119_551 + 0.81
@@ -153,14 +107,19 @@ def test_draft_states_the_machines_readers_tolerance_and_burst_time(tmp_path):
         assert phrase in text
 
 
-def test_one_address_for_two_servers_creates_no_home(tmp_path):
+def test_servers_share_one_address_except_the_machines_of_an_aggregator(tmp_path):
     options = ("--home", tmp_path / "north", "--host", "a.example")
-    member = ("found", "member", *options, "--name", "north", "--region", "eu")
-    result = run_cli(*member, "--address", "storage-1=A.example:7400", expected_status=2)
-    assert "validator and storage-1 have the same address" in result.stderr and not list(tmp_path.iterdir())
+    member = ("found", "member", *options, "--name", "north", "--region", "eu", "--port", 443)
+    machines = ("--aggregator-machines", 2, "--address", "aggregator-1=A.example:443")
+    result = run_cli(*member, *machines, expected_status=2)
+    assert "aggregator and aggregator-1 have the same address" in result.stderr and not list(
+        tmp_path.iterdir()
+    )
     run_cli(*member)
-    result = run_cli("found", "inspector", *options, "--port", 7401, expected_status=2)
-    assert "north-aggregator and inspector have the same address" in result.stderr
+    run_cli("found", "inspector", *options)
+    endpoints = dict(list_endpoints(read_public_file(tmp_path / "north" / "public.json")))
+    inspector = read_public_file(tmp_path / "north" / "public-inspector.json")
+    assert [item.address for item in (*endpoints.values(), inspector.endpoint)] == ["a.example:443"] * 7
 
 
 def test_member_approves_only_its_own_inspector(tmp_path):

@@ -14,10 +14,12 @@ from fedvault.formats.model_requests import ModelTable, PullModelShard, ReadMode
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.round_records import DecisionRecord, ModelRecord
 from fedvault.formats.statements import ManifestInput, MemberSignature, PublishedManifest
+from fedvault.home.directory import Home
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.model_holders import ModelHolders
 from fedvault.network.server import Reply, Server
 from fedvault.runtime.tasks import start_tasks
+from fedvault.services.lifecycle import ServiceOptions
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.crafted_blobs import NODE, SENDER, EncodedBlob, call_node, get_error_code, list_round_files
 from tests.support.storage import get_endpoint, load_key
@@ -46,6 +48,8 @@ class FakeAggregators:
 
         config, key = self.cluster.genesis.config, load_key(self.cluster, name, "aggregator")
         server = Server(key, handle_call, AggregatorRequest, find_identity=config.identities.get)
+        options = ServiceOptions(Home(self.cluster.get_home(name)), "aggregator", self.cluster.directory)
+        server.port_claim = options.create_port_claim(key.public_key)
         await server.start(config.active_aggregators[name].endpoint.address)
         return server
 

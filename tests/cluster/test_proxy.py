@@ -48,8 +48,7 @@ def test_trainer_without_a_route_or_an_open_port_completes_rounds_through_the_pr
     assert not report["firewall"]["is_current"]
     assert {rule["direction"] for rule in rules} == {"outbound"}
     servers = {f"{rule['host']}:{rule['port']}": rule["server"] for rule in rules}
-    roles = {servers[address].split("-")[2] for address in report["tunnels"]}
-    assert roles == {"validator", "storage", "aggregator"}
+    assert len(rules) == 4 and set(report["tunnels"]) == set(servers)
 
 
 def test_local_cluster_ignores_a_shared_proxy_and_firewall_follows_the_ledger(create_cluster):

@@ -11,6 +11,7 @@ import socket
 import subprocess
 import sys
 import threading
+from collections import Counter
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -20,7 +21,7 @@ from msgspec.structs import replace
 from fedvault.local_cluster.ports import reserve_ports
 
 SERVER_HOST = "127.0.0.2"
-# Limits a proxy's ports times the cluster's servers, to which its file descriptors are proportional.
+# Limits a proxy's servers times the cluster's servers, to which its file descriptors are proportional.
 SERVER_PAIRS_PER_PROXY = 2000
 FIRST_INSPECTOR_INDEX = 200
 REPOSITORY = Path(__file__).parents[2]
@@ -145,11 +146,11 @@ class Proxies:
 
     def add_servers(self, ports):
         """Start one proxy for `ports`, by server name. Each server listens behind it from its next start."""
-        owners = []
+        owners = {}
         for process in self._cluster.select_processes(list(ports)):
-            owners.append((ports[process.name], get_organization_index(process.member)))
+            owners[ports[process.name]] = get_organization_index(process.member)
             self._cluster.add_processes(replace(process, address=f"{SERVER_HOST}:{ports[process.name]}"))
-        command = [sys.executable, __file__, json.dumps(owners)]
+        command = [sys.executable, __file__, json.dumps(list(owners.items()))]
         with self._lock:
             proxy = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
             self._processes.append(self._stack.enter_context(proxy))
@@ -178,11 +179,14 @@ class Proxies:
 @contextmanager
 def run_proxies(cluster):
     """Put the servers of a stopped cluster behind proxies, and yield their Proxies."""
-    ports = [(process.name, int(process.address.rpartition(":")[2])) for process in cluster.read_processes()]
+    ports = {process.name: int(process.address.rpartition(":")[2]) for process in cluster.read_processes()}
+    server_counts = Counter(ports.values())
     with ExitStack() as stack:
-        proxies, port_count = Proxies(cluster, stack), max(1, SERVER_PAIRS_PER_PROXY // len(ports))
-        for start in range(0, len(ports), port_count):
-            proxies.add_servers(dict(ports[start : start + port_count]))
+        proxies = Proxies(cluster, stack)
+        port_count = max(1, SERVER_PAIRS_PER_PROXY // len(ports) // max(server_counts.values()))
+        for start in range(0, len(server_counts), port_count):
+            selected = list(server_counts)[start : start + port_count]
+            proxies.add_servers({name: port for name, port in ports.items() if port in selected})
         yield proxies
 
 

@@ -3,13 +3,16 @@
 import asyncio
 import errno
 import os
+import socket
 from dataclasses import replace
 from pathlib import Path
 
 from fedvault.errors import IntegrityError, RefusedError
 from fedvault.formats.blobs import Receipt
 from fedvault.network.server import Reply, Server
+from fedvault.network.sockets import create_listener
 from fedvault.remote.ledger_client import LedgerClient
+from fedvault.runtime.tasks import start_background_task
 from fedvault.services.storage import uploads as uploads_module
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.own_state import OwnStateController
@@ -174,7 +177,7 @@ def fail_system_call(function_name, error_name, trigger_path):
 
 
 def trickle_replies(bytes_per_second):
-    """Put a slow link behind the node's address: it listens on another port, and forwards to it."""
+    """Put a slow link behind the node's address: each connection passes through a relay."""
 
     async def copy_stream(reader, writer, chunk_bytes, delay_seconds):
         try:
@@ -186,16 +189,18 @@ def trickle_replies(bytes_per_second):
         finally:
             writer.close()
 
-    @wrap_method(Server, "start")
-    async def start(original, server, address):
-        await original(server, "127.0.0.1:0")
+    async def forward(client_stream, server_stream):
+        client_reader, client_writer = await asyncio.open_connection(sock=client_stream)
+        reader, writer = await asyncio.open_connection(sock=server_stream)
+        await asyncio.gather(
+            copy_stream(client_reader, writer, 2**16, 0),
+            copy_stream(reader, client_writer, 4096, 4096 / int(bytes_per_second)),
+            return_exceptions=True,
+        )
 
-        async def forward(client_reader, client_writer):
-            reader, writer = await asyncio.open_connection(*server.address.split(":"))
-            await asyncio.gather(
-                copy_stream(client_reader, writer, 2**16, 0),
-                copy_stream(reader, client_writer, 4096, 4096 / int(bytes_per_second)),
-                return_exceptions=True,
-            )
-
-        server.proxy = await asyncio.start_server(forward, *address.split(":"))
+    @wrap_method(Server, "accept_connection")
+    def accept_connection(original, server, stream, hello):
+        with create_listener("127.0.0.1", 0, server.limits) as listener:
+            listener.setblocking(True)
+            start_background_task(forward(stream, socket.create_connection(listener.getsockname())))
+            original(server, listener.accept()[0], hello)

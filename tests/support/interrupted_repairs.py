@@ -15,8 +15,8 @@ from fedvault.home.directory import read_genesis
 from fedvault.local_cluster import control
 from fedvault.local_cluster.directory import ClusterDirectory
 from fedvault.network.dispatch import ServerConnection
-from fedvault.network.server import Server
 from fedvault.remote.ledger_client import LedgerClient
+from fedvault.services.lifecycle import ServiceOptions
 from fedvault.services.storage import collector, uploads
 from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
 
@@ -28,7 +28,7 @@ def kill_in_first_transfer(victim_role, report_path):
     """
     cluster = ClusterDirectory(Path(sys.argv[1]))
     nodes = read_genesis(cluster.genesis_path).config.nodes.values()
-    start_arguments, requests = capture_arguments(Server, "start"), {}
+    claim, requests = capture_arguments(ServiceOptions, "create_port_claim"), {}
 
     @wrap_method(ServerConnection, "handle_frame")
     def handle_frame(original, connection, kind, call_id, payload, body_length):
@@ -44,7 +44,7 @@ def kill_in_first_transfer(victim_role, report_path):
         report = {
             "repairer": next(item.name for item in nodes if item.endpoint.public_key == connection.peer_key),
             "new_holder": next(
-                item.name for item in nodes if item.endpoint.address == start_arguments["address"]
+                item.name for item in nodes if item.endpoint.public_key == claim["public_key"]
             ),
             "received_bytes": body.received_bytes,
             "shard_bytes": body.length,

@@ -26,6 +26,7 @@ COMMANDS = {
     "cluster": "cluster:cluster",
     "completion": "completion:completion",
     "demo": "demo:demo",
+    "deploy": "deploy:deploy",
     "doctor": "operations:doctor",
     "evidence": "ledger:evidence",
     "fingerprint": "updates:fingerprint",

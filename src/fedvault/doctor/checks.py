@@ -260,6 +260,12 @@ async def _check_consortium(session: Session, timeout: float, acknowledges: bool
     return [*findings, *_list_passed_checks(observation, findings)]
 
 
+def _list_server_directories(directory: Path) -> list[Path]:
+    """Return the subdirectories that `serve all` gives its servers."""
+    patterns = ("validator", "storage-[0-9]*", "aggregator", "aggregator-[0-9]*", "inspector")
+    return sorted(path for pattern in patterns for path in directory.glob(pattern) if path.is_dir())
+
+
 def diagnose_home(
     directory: Path, data_directories: Sequence[Path], timeout: float, *, acknowledges: bool = False
 ) -> list[Finding]:
@@ -268,6 +274,7 @@ def diagnose_home(
     With `acknowledges`, the changes among these findings are not reported again.
     """
     home = Home(directory)
+    data_directories = [item for path in data_directories for item in (path, *_list_server_directories(path))]
     findings = [
         *_check_genesis(home),
         *_check_key_files(home),

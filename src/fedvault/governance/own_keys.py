@@ -192,9 +192,19 @@ async def disable_submit_key(session: Session) -> int | None:
 
 
 async def set_address(session: Session, process: str, address: str) -> int:
-    """`process` is that of a SetAddress, with or without the member's name as a prefix."""
+    """`process` is that of a SetAddress, with or without the member's name as a prefix.
+
+    "all" moves every server in one record, except lost nodes and an aggregator's further machines.
+    """
     check_server_address(address)
     entry = await _read_own_entry(session)
+    if process == "all":
+        nodes = entry.storage_nodes if isinstance(entry, Member) else ()
+        lost_names = {node.name for node in nodes if node.state == "lost"}
+        names = [name for name in get_endpoints(entry) if f"{entry.name}-{name}" not in lost_names]
+        if not names:
+            raise InvalidInputError(f"{entry.name!r} has no server whose address it can change")
+        return await submit_edits(session, entry, [formats.SetAddress(name, address) for name in names])
     if process not in get_endpoints(entry):
         process = process.removeprefix(f"{entry.name}-")
     return await submit_edits(session, entry, [formats.SetAddress(process, address)])

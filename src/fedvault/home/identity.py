@@ -108,7 +108,8 @@ def _check_addresses(servers: Mapping[str, str | None]) -> None:
     addresses = {process: address for process, address in servers.items() if address is not None}
     for address in addresses.values():
         check_server_address(address)
-    check_unique("address", ((process, address.lower()) for process, address in addresses.items()))
+    machines = [item for item in addresses.items() if item[0].startswith("aggregator")]
+    check_unique("address", ((process, address.lower()) for process, address in machines))
 
 
 def create_member_home(
@@ -197,14 +198,20 @@ def create_inspector_home(
     return inspector
 
 
+def find_member_port(home: Home) -> int | None:
+    """Return the port that all servers in the public file of a member's `home` share, if there is one."""
+    path = home.directory / PUBLIC_FILE_NAME
+    owner = read_public_file(path) if path.exists() else None
+    endpoints = list_endpoints(owner) if isinstance(owner, Member) else ()
+    ports = {int(endpoint.address.rpartition(":")[2]) for _, endpoint in endpoints}
+    return ports.pop() if len(ports) == 1 else None
+
+
 def create_hosted_inspector(home: Home, address: str) -> Inspector:
     """Add an inspector's key and INSPECTOR_FILE_NAME to the home of a member or an auditor."""
     if home.identity.kind == "inspector":
         raise InvalidInputError(f"{home.directory} is already the home of the inspector {home.name}")
-    path = home.directory / PUBLIC_FILE_NAME
-    owner = read_public_file(path) if path.exists() else None
-    endpoints = list_endpoints(owner) if isinstance(owner, Member) else ()
-    _check_addresses({**{name: item.address for name, item in endpoints}, INSPECTOR_KEY_NAME: address})
+    check_server_address(address)
     if home.get_key_path(INSPECTOR_KEY_NAME).exists():
         public_key = home.list_public_keys(INSPECTOR_KEY_NAME)[-1]
     else:

@@ -166,7 +166,7 @@ def _check_roles(member: Member) -> None:
     _require("storage" in roles or not has_active_node, key, roles, "storage, since it has active nodes")
 
 
-def _check_organization(owner: Organization) -> None:
+def _check_organization(owner: Organization, version: int) -> None:
     if isinstance(owner, Inspector):
         check_name(owner.name, "the name of an inspector")
         check_address(owner.endpoint.address, f"the address of {owner.process_name}")
@@ -180,7 +180,11 @@ def _check_organization(owner: Organization) -> None:
         for process_name, endpoint in list_endpoints(owner):
             check_name(process_name, f"a process name of {owner.name}", 96)
             check_address(endpoint.address, f"the address of {process_name}")
-        if owner.state != "removed":
+        if owner.state != "removed" and version >= 4:
+            # A client names a server on a shared port by its key, which an aggregator's machines share.
+            machines = owner.aggregator_machines.items()
+            check_unique("address", ((name, item.address.lower()) for name, item in machines))
+        elif owner.state != "removed":
             check_unique("address", _list_used_addresses(owner))
     for key_name, key in _list_signing_keys(owner):
         _require(_is_signing_key_valid(key), key_name, key.hex(), "an Ed25519 key of prime order")
@@ -205,16 +209,20 @@ def _check_organizations(config: Config, previous: Config | None) -> None:
     checked_owners = {(type(item), item.name): item for item in previous.key_owners} if previous else {}
     for owner in owners:
         if owner is not checked_owners.get((type(owner), owner.name)):
-            _check_organization(owner)
+            _check_organization(owner, config.version)
     _check_names(config)
     distinct_keys = [entry for owner in owners for entry in _list_signing_keys(owner)]
     # No signature proves who owns an address or an X25519 key. If they had to stay distinct after the
     # genesis, a member could block another's change by taking the value first.
     if previous is None:
         distinct_keys += [entry for owner in owners for entry in _list_encryption_keys(owner)]
-        addresses = [entry for item in config.members for entry in _list_used_addresses(item)]
-        addresses += [(item.process_name, item.endpoint.address.lower()) for item in config.tasks.inspectors]
-        check_unique("address", addresses)
+        addresses = {
+            (item.name, entry[1]): entry for item in config.members for entry in _list_used_addresses(item)
+        }
+        for inspector in config.tasks.inspectors:
+            address = inspector.endpoint.address.lower()
+            addresses[inspector.name, address] = inspector.process_name, address
+        check_unique("address", addresses.values())
     check_unique("public key", distinct_keys)
 
 
@@ -247,9 +255,6 @@ def _check_inspectors(config: Config) -> None:
         else:
             is_hosted = item.name in hosts and (item.state == "removed" or hosts[item.name] != "removed")
             is_valid = is_hosted and item.client_key is None and item.monitor_key is None
-            if item.state == "active" and (member := config.members_by_name.get(item.name)):
-                own_address = item.process_name, item.endpoint.address.lower()
-                check_unique("address", [*_list_used_addresses(member), own_address])
         expected = "a member, an auditor, or a neutral organization with an admin key and a client key"
         _require(is_valid, f"an entry of {key}", item.name, expected)
 

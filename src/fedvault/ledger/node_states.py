@@ -74,7 +74,7 @@ def _check_state_change(config: Config, changed: Config, node_id: int) -> None:
     if state == "active":
         owner.check_role("storage")
     if config.nodes[node_id].state == "lost":
-        # Another process may have taken the lost node's address.
+        # Before version 4, no two servers share an address, and another may have taken the lost node's.
         check_config(changed, config)
 
 

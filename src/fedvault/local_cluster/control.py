@@ -1,6 +1,7 @@
 """Starting, observing and stopping the processes of a local cluster."""
 
 import asyncio
+import errno
 import fcntl
 import json
 import os
@@ -8,6 +9,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, suppress
@@ -17,16 +19,18 @@ from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import GetStatus, Status
 from fedvault.formats.signatures import SigningKey
-from fedvault.home.directory import Home
+from fedvault.home.directory import Home, read_genesis
 from fedvault.local_cluster.directory import ClusterDirectory, Process
-from fedvault.local_cluster.ports import is_port_free
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
+from fedvault.network.shared_port import is_front_running
 from fedvault.runtime.loop import run_event_loop
+from fedvault.services.lifecycle import format_port_owner
 
 POLL_INTERVAL_SECONDS = 0.05
 STATUS_TIMEOUT_SECONDS = 5.0
 STOP_GRACE_SECONDS = 20.0
 KILL_TIMEOUT_SECONDS = 30.0
+FRONT_EXIT_TIMEOUT_SECONDS = 2.0
 LOG_TAIL_BYTES = 2**16
 
 
@@ -94,17 +98,20 @@ class StatusProbe:
     """A client for the status of a local cluster's servers."""
 
     def __init__(self, cluster: ClusterDirectory) -> None:
-        self._pool = create_connection_pool(cluster)
+        # A pool has one connection for each address and key, and these calls pin no key.
+        self._pools: defaultdict[str, ConnectionPool] = defaultdict(lambda: create_connection_pool(cluster))
 
     async def fetch_status(self, process: Process, timeout: float = STATUS_TIMEOUT_SECONDS) -> Status | None:
         # The key is not pinned because it may be in rotation. Another consortium's server refuses our key.
         with suppress(FedvaultError):
             endpoint = Endpoint(process.address, ANY_SERVER_KEY)
-            return await self._pool.call(endpoint, GetStatus(reports_usage=True), Status, timeout=timeout)
+            name, request = process.key_name, GetStatus(reports_usage=True)
+            return await self._pools[name].call(endpoint, request, Status, timeout=timeout, server_name=name)
         return None
 
     async def aclose(self) -> None:
-        await self._pool.close()
+        for pool in self._pools.values():
+            await pool.close()
 
 
 def fetch_statuses(
@@ -148,7 +155,7 @@ def describe_processes(
 
 def _create_exit_error(cluster: ClusterDirectory, process: Process) -> UnavailableError:
     message = _read_last_log_message(cluster, process.name)
-    if not is_port_free(int(process.address.rpartition(":")[2])):
+    if os.strerror(errno.EADDRINUSE) in message:
         message = f"another program uses {process.address}"
     return UnavailableError(f"{process.name} exited: {message}; see {cluster.get_log_path(process.name)}")
 
@@ -233,6 +240,20 @@ def _wait_for_exit(pids: dict[str, int], timeout: float) -> list[str]:
     return running
 
 
+def _wait_for_fronts(cluster: ClusterDirectory, names: Sequence[str]) -> None:
+    """Wait until the ports of the stopped processes `names` are free, unless another process shares one."""
+    processes = cluster.read_processes()
+    ports = {(item.address, item.member) for item in processes if item.name in names}
+    ports -= {(item.address, item.member) for item in processes if cluster.get_pid(item.name)}
+    genesis = read_genesis(cluster.genesis_path) if ports else None
+    # A server that was started with `fedvault serve` keeps its front running.
+    deadline = time.monotonic() + FRONT_EXIT_TIMEOUT_SECONDS
+    for address, member in ports:
+        assert genesis is not None
+        while is_front_running(address, format_port_owner(genesis, member)) and time.monotonic() < deadline:
+            time.sleep(POLL_INTERVAL_SECONDS / 5)
+
+
 def stop_processes(
     cluster: ClusterDirectory, names: Sequence[str] = (), grace_seconds: float = STOP_GRACE_SECONDS
 ) -> list[str]:
@@ -250,4 +271,5 @@ def stop_processes(
     signal_processes(cluster, _wait_for_exit(pids, grace_seconds), signal.SIGKILL)
     if remaining := _wait_for_exit(pids, KILL_TIMEOUT_SECONDS):
         raise UnavailableError(f"still running after SIGKILL: {', '.join(remaining)}", "timeout")
+    _wait_for_fronts(cluster, running)
     return running

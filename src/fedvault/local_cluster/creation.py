@@ -1,7 +1,6 @@
 """Founding of a local cluster: one caller takes every organization's steps."""
 
 from collections.abc import Collection, Mapping, Sequence
-from itertools import count
 from pathlib import Path
 
 from fedvault.adapters.payload import PayloadBytes
@@ -45,8 +44,10 @@ def _count_storage_nodes(member: MemberSettings) -> int:
 
 
 def _count_member_ports(member: MemberSettings) -> int:
-    machine_count = (member.aggregator_machines or 1) if member.allows_role("aggregator") else 0
-    return member.allows_role("validator") + machine_count + _count_storage_nodes(member)
+    """The servers share one port, except the further machines of an aggregator."""
+    if member.allows_role("aggregator"):
+        return member.aggregator_machines or 1
+    return int(member.allows_role("validator") or _count_storage_nodes(member) > 0)
 
 
 def assign_regions(settings: ConsortiumSettings) -> dict[str, str]:
@@ -65,7 +66,7 @@ def list_inspector_names(settings: ConsortiumSettings) -> tuple[str, ...]:
 
 
 def count_ports(settings: ConsortiumSettings) -> int:
-    """Return the number of servers that the members' roles allow, each of which has a port."""
+    """Return the number of ports of the members' servers and of the inspectors."""
     port_count = sum(map(_count_member_ports, settings.members)) + len(list_inspector_names(settings))
     if len(settings.members) < MIN_VALIDATOR_COUNT:
         raise InvalidInputError(
@@ -73,7 +74,7 @@ def count_ports(settings: ConsortiumSettings) -> int:
         )
     if port_count > MAX_PORT_COUNT:
         raise InvalidInputError(
-            f"the members and storage_nodes need {port_count} ports, expected at most {MAX_PORT_COUNT}"
+            f"the members and aggregator_machines need {port_count} ports, expected at most {MAX_PORT_COUNT}"
         )
     return port_count
 
@@ -88,16 +89,16 @@ def create_local_member(
     aggregator_hosts: Sequence[str] = (),
     roles: Collection[str] = ROLE_NAMES,
 ) -> Member:
-    """Create the home of a member with one port for each process, from `base_port`.
+    """Create the home of a member whose servers share `base_port`.
 
-    Its aggregator has a machine on each of `aggregator_hosts`, and by default one on `host`.
+    Its aggregator has a machine on each of `aggregator_hosts`, and by default one on `host`. The
+    machines after the first have the next ports.
     """
     first_host, *other_hosts = aggregator_hosts or [host]
-    ports = count(base_port)
-    validator = f"{host}:{next(ports)}" if "validator" in roles else None
-    aggregator = f"{first_host}:{next(ports)}" if "aggregator" in roles else None
-    nodes = [f"{host}:{next(ports)}" for _ in range(storage_node_count)]
-    machines = [f"{other_host}:{next(ports)}" for other_host in other_hosts]
+    validator = f"{host}:{base_port}" if "validator" in roles else None
+    aggregator = f"{first_host}:{base_port}" if "aggregator" in roles else None
+    nodes = [f"{host}:{base_port}"] * storage_node_count
+    machines = [f"{other_host}:{port}" for port, other_host in enumerate(other_hosts, base_port + 1)]
     member_roles = tuple(role for role in MEMBER_ROLES if role in roles)
     return create_member_home(
         cluster.get_member_home(name), name, region, validator, aggregator, nodes, machines, member_roles

@@ -91,7 +91,7 @@ def _suggest_start(probe: Probe) -> str:
     if isinstance(probe.error, UnexpectedServerKeyError):
         return f"The ledger has another {server.short_name} key than that server. {REPLACED_KEY_FIX}"
     fix = (
-        f"Start `fedvault serve {server.short_name} --data-directory DIR`, and check that "
+        f"Start `fedvault serve {server.short_name} --data-directory DIR` or `serve all`, and check that "
         f"{server.endpoint.address} reaches it. If it exits, its log names the cause, such as another "
         "server's disk"
     )

@@ -20,13 +20,14 @@ from fedvault.network.incoming_body import IncomingBody
 from fedvault.network.limits import MAX_MESSAGE_BYTES, Limits
 from fedvault.network.proxy import find_proxy, open_tunnel
 from fedvault.network.resolver import Resolver
+from fedvault.network.routes import format_key_route, format_name_route
 from fedvault.network.session import ControlConnection
 from fedvault.network.sockets import connect_socket
-from fedvault.network.tls import TlsContext
+from fedvault.network.tls import ServerAbsentError, TlsContext
 from fedvault.network.turns import TurnQueue
 
 # As an endpoint's public_key, this value accepts any server. It is only for replies that verify themselves
-# (epoch proofs).
+# (epoch proofs). Of a shared port, it selects the validator unless the call has a `server_name`.
 ANY_SERVER_KEY = b"any server key"
 # A busy server prolongs a handshake, which is the only sample of a tunnel's round trip.
 MAX_TUNNEL_ROUND_TRIP_SECONDS = 0.3
@@ -55,6 +56,8 @@ class Peer:
     address: str
     public_key: bytes
     client_key: SigningKey
+    # The server that answers on a shared port if none has `public_key`.
+    server_name: str = ""
     refused_keys: set[bytes] = field(default_factory=set)
     connection: "ClientConnection | None" = None
     is_down: bool = False
@@ -63,6 +66,12 @@ class Peer:
     # Cumulative counts of distinct body bytes, over all connections.
     received_body_bytes: int = 0
     sent_body_bytes: int = 0
+
+    def list_routes(self) -> list[bytes]:
+        if self.public_key == ANY_SERVER_KEY:
+            return [format_name_route(self.server_name or "validator")]
+        names = [format_name_route(self.server_name)] if self.server_name else []
+        return [format_key_route(self.public_key), *names]
 
 
 class PendingCall(asyncio.Future[bytes]):
@@ -127,6 +136,11 @@ class ClientConnection(ControlConnection):
         return self.is_established and not self._calls and not self.queued_bytes
 
     @property
+    def is_refused(self) -> bool:
+        """Whether the connection has failed before it reached a server."""
+        return self.is_closed and (not self.has_socket or isinstance(self.close_error, ServerAbsentError))
+
+    @property
     def has_bodies(self) -> bool:
         """Whether a body is being sent, or a call expects one."""
         return bool(self.sender.bodies or self.incoming_bodies)
@@ -147,14 +161,14 @@ class ClientConnection(ControlConnection):
             return False
         if self._probe is None:
             peer.is_down, self._probe_check_count = True, 0
-            copy = Peer(peer.address, peer.public_key, peer.client_key)
+            copy = Peer(peer.address, peer.public_key, peer.client_key, peer.server_name)
             self._probe = ClientConnection(
                 self.context, limits, copy, lambda _: False, self._resolver, self.turns, self._data_limit
             )
         self._probe_check_count += self._probe.is_established
         return (
             self._probe_check_count >= SUSPICION_INTERVAL_COUNT
-            or (self._probe.is_closed and not self._probe.has_socket)
+            or self._probe.is_refused
             or silent_seconds >= limits.dead_peer_timeout
         )
 
@@ -181,6 +195,7 @@ class ClientConnection(ControlConnection):
                 self._tunnel_time = self.loop.time()
             else:
                 stream = await connect_socket(address, self.limits, self._resolver)
+            connection.set_routes(self._peer.list_routes())
             connection.attach_socket(stream)
         except (OSError, UnicodeError, InvalidInputError) as error:
             connection.close(UnavailableError(f"cannot connect: {error}"))

@@ -8,7 +8,7 @@ import asyncio
 import socket
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
@@ -107,17 +107,24 @@ class Connection(ABC):
     def export_session_id(self) -> bytes:
         return self._tls.export_session_id()
 
-    def attach_socket(self, stream: socket.socket) -> None:
-        """Take ownership of the connected `stream` and start the handshake."""
+    def attach_socket(self, stream: socket.socket, hello: bytes = b"") -> None:
+        """Take ownership of the connected `stream` and start the handshake, with a server's input `hello`."""
         self._socket, self._descriptor = stream, stream.fileno()
         self.loop.add_reader(self._descriptor, self._read)
         timeout = self.limits.handshake_timeout
         self.close_after(timeout, UnavailableError(f"no TLS handshake within {timeout} s"))
-        if not self.context.is_server:
-            try:
+        try:
+            if hello:
+                self.context.input_buffer[: len(hello)] = hello
+                self._tls.set_input(len(hello))
+            if hello or not self.context.is_server:
                 self._advance_handshake()
-            except Exception as error:
-                self._fail(error)
+        except Exception as error:
+            self._fail(error)
+
+    def set_routes(self, routes: Sequence[bytes]) -> None:
+        """Name the server behind a shared port, before `attach_socket`."""
+        self._tls.set_routes(routes)
 
     @property
     def has_socket(self) -> bool:

@@ -157,6 +157,7 @@ class ConnectionPool:
         min_message_rate: float = math.inf,
         max_reply_bytes: int = MAX_MESSAGE_BYTES,
         on_sent: Callable[[], object] | None = None,
+        server_name: str = "",
     ) -> T: ...
 
     @overload
@@ -173,6 +174,7 @@ class ConnectionPool:
         min_message_rate: float = math.inf,
         max_reply_bytes: int = MAX_MESSAGE_BYTES,
         on_sent: Callable[[], object] | None = None,
+        server_name: str = "",
     ) -> Any: ...
 
     async def call(
@@ -188,6 +190,7 @@ class ConnectionPool:
         min_message_rate: float = math.inf,
         max_reply_bytes: int = MAX_MESSAGE_BYTES,
         on_sent: Callable[[], object] | None = None,
+        server_name: str = "",
     ) -> Any:
         """Send `request` and `body`, and return the reply, whose body must exactly fill `into`.
 
@@ -201,7 +204,12 @@ class ConnectionPool:
         of the server is incomplete, and the connection has received `min_message_rate` bytes per second.
 
         A reply above `max_reply_bytes`, without its body, is not decoded, and raises IntegrityError.
+
+        If no server on a shared port has the endpoint's key, the one with `server_name` answers. The call
+        then raises UnexpectedServerKeyError, unless the endpoint has ANY_SERVER_KEY.
         """
+        if server_name:
+            self.get_peer(endpoint).server_name = server_name
         payload = frames.encode_message(request)
         deadline = None if timeout is None else asyncio.get_running_loop().time() + timeout
         first_refusal = None

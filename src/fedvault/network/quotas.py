@@ -3,42 +3,13 @@
 At every limit the largest user loses a connection, so no peer can displace one that uses less.
 """
 
-from collections.abc import Hashable, Iterator
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
+from fedvault.network.connection_groups import ConnectionGroups
+
 if TYPE_CHECKING:
     from fedvault.network.dispatch import ServerConnection
-
-
-class ConnectionGroups:
-    """A set of connections, each of which belongs to one group, such as its key or its source address."""
-
-    def __init__(self) -> None:
-        self._group_names: dict[ServerConnection, Hashable] = {}
-        self._groups: dict[Hashable, dict[ServerConnection, None]] = {}
-
-    def __len__(self) -> int:
-        return len(self._group_names)
-
-    def __iter__(self) -> Iterator["ServerConnection"]:
-        return iter(self._group_names)
-
-    def add(self, connection: "ServerConnection", group_name: Hashable) -> None:
-        self._group_names[connection] = group_name
-        self._groups.setdefault(group_name, {})[connection] = None
-
-    def discard(self, connection: "ServerConnection") -> None:
-        if connection in self._group_names:
-            group_name = self._group_names.pop(connection)
-            del self._groups[group_name][connection]
-            if not self._groups[group_name]:
-                del self._groups[group_name]
-
-    def select_eviction(self) -> "ServerConnection":
-        """Return the oldest connection of the largest group."""
-        largest_group = max(self._groups.values(), key=len)
-        return next(iter(largest_group))
 
 
 @dataclass(slots=True)
@@ -49,7 +20,7 @@ class OrganizationUsage:
     """
 
     organization: str
-    connections: ConnectionGroups = field(default_factory=ConnectionGroups)
+    connections: ConnectionGroups["ServerConnection"] = field(default_factory=ConnectionGroups)
     # Those of `connections` that have joined a session, oldest first.
     data_connections: dict["ServerConnection", None] = field(default_factory=dict)
     call_count: int = 0

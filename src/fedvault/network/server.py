@@ -6,16 +6,25 @@ import logging
 import socket
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.config import Identity
 from fedvault.formats.signatures import SigningKey
+from fedvault.network.connection_groups import ConnectionGroups, get_source
 from fedvault.network.dispatch import Call, Reply, ServerConnection
 from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
-from fedvault.network.quotas import ConnectionGroups, OrganizationUsage
+from fedvault.network.quotas import OrganizationUsage
 from fedvault.network.resolver import Resolver
-from fedvault.network.sockets import create_listener, create_listeners, parse_address, read_congestion_control
+from fedvault.network.shared_port import PortClaim, SharedPort
+from fedvault.network.sockets import (
+    create_listener,
+    create_listeners,
+    is_ip_address,
+    parse_address,
+    read_congestion_control,
+)
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 from fedvault.network.turns import TurnQueue
 from fedvault.runtime.tasks import start_background_task
@@ -24,11 +33,12 @@ __all__ = ["Call", "Reply", "Server"]
 
 ACCEPTS_PER_EVENT = 32
 ACCEPT_RETRY_DELAY = 0.5
-_IPV4_MAPPED_PREFIX = bytes(10) + b"\xff\xff"
 
 UNSPECIFIED_REFUSAL_CAUSE = (
     "it is replaced or not on the ledger, or its owner is suspended, removed or lacks the role"
 )
+
+_Connections = ConnectionGroups[ServerConnection]
 
 logger = logging.getLogger(__name__)
 
@@ -95,12 +105,14 @@ class Server:
         # The algorithm of the last accepted socket. A route may override the one that the listener requested.
         self.congestion_control: str | None = None
         self._resolver = resolver or Resolver(limits=limits)
+        self.port_claim: PortClaim | None = None
+        self._shared_port: SharedPort | None = None
         self._listeners: list[socket.socket] = []
         self._lookup_task: asyncio.Task[None] | None = None
         # Each connection is in exactly one of these sets. The first three are grouped by source address, and
         # the last by organization. The handshakes from `_known_sources` have their own set and limit.
-        self._handshaking, self._reconnecting = ConnectionGroups(), ConnectionGroups()
-        self._refused, self._admitted = ConnectionGroups(), ConnectionGroups()
+        self._handshaking, self._reconnecting = _Connections(), _Connections()
+        self._refused, self._admitted = _Connections(), _Connections()
         # By key: the source address of its latest admitted connection.
         self._known_sources: dict[bytes, bytes] = {}
         self._usages: dict[str, OrganizationUsage] = {}
@@ -124,38 +136,53 @@ class Server:
         return self._usages.setdefault(organization, OrganizationUsage(organization))
 
     async def start(self, address: str) -> None:
-        """Listen on "host:port"; raise UnavailableError if it cannot be bound."""
+        """Listen on "host:port"; raise UnavailableError if it cannot be bound.
+
+        With a `port_claim`, the port is shared with the other servers of its owner.
+        """
+        bind = partial(create_listeners, address, self.limits, self._resolver)
+        host, port = parse_address(address)
         try:
-            self._listeners = await create_listeners(address, self.limits, self._resolver)
+            if self.port_claim and port:
+                self._shared_port = SharedPort(address, self.port_claim, bind, self.accept_connection)
+                await self._shared_port.attach()
+            else:
+                for listener in await bind():
+                    self._add_listener(listener)
+                port = self._listeners[0].getsockname()[1]
         except OSError as error:
             raise UnavailableError(f"cannot listen on address={address}: {error}") from error
-        self.address = f"{address.rpartition(':')[0]}:{self._listeners[0].getsockname()[1]}"
-        for listener in self._listeners:
-            self._resume_accepting(listener)
-        host, port = parse_address(self.address)
-        if host != self._listeners[0].getsockname()[0]:
+        self.address = f"{address.rpartition(':')[0]}:{port}"
+        if not is_ip_address(host):
             self._lookup_task = start_background_task(self._listen_on_new_addresses(host, port))
+
+    def _add_listener(self, listener: socket.socket) -> None:
+        if self._shared_port:
+            self._shared_port.add_listener(listener)
+        else:
+            self._listeners.append(listener)
+            self._resume_accepting(listener)
 
     async def _listen_on_new_addresses(self, host: str, port: int) -> None:
         """Run forever. Earlier listeners stay, because peers may still have those addresses of `host`."""
         while True:
             await asyncio.sleep(self.limits.own_lookup_interval)
-            bound = {listener.getsockname()[0] for listener in self._listeners}
             try:
                 ip_addresses = await self._resolver.resolve_host(host)
             except OSError:
                 continue
-            for ip_address in set(ip_addresses) - bound:
-                # The address can be another machine's, or not assigned yet.
+            for ip_address in ip_addresses:
+                # The address can be bound already, another machine's, or not assigned yet.
                 with suppress(OSError):
-                    self._listeners.append(create_listener(ip_address, port, self.limits))
-                    self._resume_accepting(self._listeners[-1])
+                    self._add_listener(create_listener(ip_address, port, self.limits))
                     logger.info("host=%s has the new address %s, which is now served", host, ip_address)
 
     async def close(self) -> None:
         """Close every connection, and wait for the cancelled handlers to end."""
         if self._lookup_task:
             self._lookup_task.cancel()
+        if self._shared_port:
+            await self._shared_port.close()
         while self._listeners:
             with self._listeners.pop() as listener:
                 asyncio.get_running_loop().remove_reader(listener.fileno())
@@ -172,7 +199,7 @@ class Server:
     def _accept(self, listener: socket.socket) -> None:
         for _ in range(ACCEPTS_PER_EVENT):
             try:
-                stream, peer_address = listener.accept()
+                stream = listener.accept()[0]
             except (BlockingIOError, ConnectionError):
                 return
             except OSError as error:
@@ -183,19 +210,24 @@ class Server:
                 loop.remove_reader(listener.fileno())
                 loop.call_later(ACCEPT_RETRY_DELAY, self._resume_accepting, listener)
                 return
-            try:
-                stream.setblocking(False)
-                self.congestion_control = read_congestion_control(stream)
-                connection = ServerConnection(
-                    self, _get_source(stream.family, peer_address[0]), peer_address[0]
-                )
-            except BaseException:
-                stream.close()
-                raise
-            connection.attach_socket(stream)
-            is_known = connection.source in self._known_sources.values()
-            handshakes = self._reconnecting if is_known else self._handshaking
-            _add_unauthorized_connection(handshakes, connection, self.limits.max_handshakes)
+            self.accept_connection(stream)
+
+    def accept_connection(self, stream: socket.socket, hello: bytes = b"") -> None:
+        """Take ownership of the accepted `stream`, from which `hello` has already been read."""
+        try:
+            stream.setblocking(False)
+            self.congestion_control, ip_address = read_congestion_control(stream), stream.getpeername()[0]
+            connection = ServerConnection(self, get_source(stream.family, ip_address), ip_address)
+        except BaseException as error:
+            stream.close()
+            # The peer has already reset the connection.
+            if isinstance(error, OSError):
+                return
+            raise
+        is_known = connection.source in self._known_sources.values()
+        handshakes = self._reconnecting if is_known else self._handshaking
+        _add_unauthorized_connection(handshakes, connection, self.limits.max_handshakes)
+        connection.attach_socket(stream, hello)
 
     def _end_handshake(self, connection: ServerConnection) -> None:
         self._handshaking.discard(connection)
@@ -227,19 +259,11 @@ class Server:
         self.sessions.pop(connection.session_id, None)
 
 
-def _get_source(family: socket.AddressFamily, ip_address: str) -> bytes:
-    """Return an IPv4 address whole, and of an IPv6 address the 48-bit prefix that one site may own."""
-    packed = socket.inet_pton(family, ip_address.partition("%")[0])
-    return packed.removeprefix(_IPV4_MAPPED_PREFIX)[:6]
-
-
-def _evict_connection(connections: ConnectionGroups | OrganizationUsage) -> None:
+def _evict_connection(connections: _Connections | OrganizationUsage) -> None:
     connections.select_eviction().close(UnavailableError("replaced by a newer connection"))
 
 
-def _add_unauthorized_connection(
-    connections: ConnectionGroups, connection: ServerConnection, limit: int
-) -> None:
+def _add_unauthorized_connection(connections: _Connections, connection: ServerConnection, limit: int) -> None:
     connections.add(connection, connection.source)
     if len(connections) > limit:
         _evict_connection(connections)

@@ -42,16 +42,20 @@ _FOREIGN_ADDRESS_ERRORS = (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
 
 logger = logging.getLogger(__name__)
 
-_outgoing_streams: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+_private_streams: weakref.WeakSet[socket.socket] = weakref.WeakSet()
 
 
 def _close_inherited_streams() -> None:
     """A forked child's copy of a socket would keep the connection open after the parent has closed it."""
-    for stream in _outgoing_streams:
+    for stream in _private_streams:
         stream.close()
 
 
 os.register_at_fork(after_in_child=_close_inherited_streams)
+
+
+def close_in_forked_children(stream: socket.socket) -> None:
+    _private_streams.add(stream)
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -60,6 +64,14 @@ def parse_address(address: str) -> tuple[str, int]:
     if not (host and port.isascii() and port.isdigit() and len(port) <= 5 and int(port) < 65536):
         raise InvalidInputError(f"address={address!r} is not of the form host:port")
     return host.removeprefix("[").removesuffix("]"), int(port)
+
+
+def is_ip_address(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
 
 
 def is_loopback(host: str) -> bool:
@@ -215,7 +227,7 @@ async def _attempt_connection(
     try:
         with ExitStack() as stack:
             stream = stack.enter_context(socket.socket(_get_family(socket_address[0])))
-            _outgoing_streams.add(stream)
+            close_in_forked_children(stream)
             configure_socket(stream, limits)
             await _connect_stream(stream, socket_address, limits.connect_timeout)
             stack.pop_all()

@@ -20,6 +20,7 @@ from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.certificate import PUBLIC_KEY_PREFIX, encode_certificate
+from fedvault.network.routes import NO_ROUTE_REASON
 
 # ALPN names, most preferred first.
 PROTOCOL_VERSIONS = (b"fedvault/4",)
@@ -59,6 +60,14 @@ class ProtocolVersionError(InvalidInputError):
 
     The two ends run releases that have no protocol version in common.
     """
+
+
+class ServerAbsentError(UnavailableError):
+    """The error for a server that is not attached to its port: the equivalent of a refused connection."""
+
+
+def _encode_names(names: Sequence[bytes]) -> bytes:
+    return b"".join(bytes([len(name)]) + name for name in names)
 
 
 def _create_tls_error() -> UnavailableError:
@@ -119,7 +128,7 @@ class TlsContext:
             self._select_callback = _SelectCallback(self._select_version)
             _lib.SSL_CTX_set_alpn_select_cb(handle, _get_callback_pointer(self._select_callback), _ffi.NULL)
         else:
-            names = b"".join(bytes([len(version)]) + version for version in versions)
+            names = _encode_names(versions)
             _check(_lib.SSL_CTX_set_alpn_protos(handle, names, len(names)) == 0)
 
         # Anonymous mappings use no memory until they are written.
@@ -161,6 +170,11 @@ class TlsSession:
         _lib.SSL_set_bio(self._ssl, _check(_lib.BIO_new(_lib.BIO_s_mem())), self._output_bio)
         (_lib.SSL_set_accept_state if context.is_server else _lib.SSL_set_connect_state)(self._ssl)
 
+    def set_routes(self, routes: Sequence[bytes]) -> None:
+        """Offer `routes` after the protocol versions. No server selects one."""
+        names = _encode_names([*self._context.versions, *routes])
+        _check(_lib.SSL_set_alpn_protos(self._ssl, names, len(names)) == 0)
+
     def set_input(self, length: int) -> None:
         """Use the first `length` bytes of the context's input buffer as ciphertext, without a copy.
 
@@ -187,6 +201,10 @@ class TlsSession:
                 self._check_needs_input(result)
                 return None
         except UnavailableError as error:
+            if NO_ROUTE_REASON in str(error):
+                raise ServerAbsentError(
+                    "cannot connect: this server is not running behind the port"
+                ) from None
             if "no application protocol" not in str(error):
                 raise
         if not self.get_version():

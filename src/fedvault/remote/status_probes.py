@@ -28,6 +28,10 @@ class ServerEntry:
     endpoint: Endpoint
 
     @property
+    def key_name(self) -> str:
+        return self.short_name if self.role == "storage" else self.role
+
+    @property
     def short_name(self) -> str:
         """The ROLE of `fedvault serve`."""
         return self.role if self.role == "inspector" else self.name.removeprefix(f"{self.member}-")
@@ -98,7 +102,13 @@ async def probe_servers(
     async def probe_server(server: ServerEntry) -> Probe:
         start_time = time.time()
         try:
-            status = await pool.call(server.endpoint, GetStatus(checks_disk, task), Status, timeout=timeout)
+            status = await pool.call(
+                server.endpoint,
+                GetStatus(checks_disk, task),
+                Status,
+                timeout=timeout,
+                server_name=server.key_name,
+            )
         except FedvaultError as error:
             return Probe(server, None, error)
         return Probe(server, status, None, status.time - min(max(status.time, start_time), time.time()))

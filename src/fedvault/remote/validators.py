@@ -273,7 +273,12 @@ class ValidatorPool:
         """Call exactly `endpoint`. It can prolong its reply, so the caller needs a hedge or timeout."""
         timeout = REPLY_TIMEOUT_SECONDS + wait_ms / 1000
         return await self.pool.call(
-            endpoint, request, response_type, timeout=timeout, min_message_rate=MIN_REPLY_BYTES_PER_SECOND
+            endpoint,
+            request,
+            response_type,
+            timeout=timeout,
+            min_message_rate=MIN_REPLY_BYTES_PER_SECOND,
+            server_name="validator",
         )
 
     async def call(self, endpoint: Endpoint, request: Any, response_type: Any, wait_ms: int = 0) -> Any:

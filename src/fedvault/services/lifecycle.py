@@ -9,12 +9,15 @@ from pathlib import Path
 
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.config import Config, Endpoint, format_aggregator_process
+from fedvault.formats.genesis import Genesis
 from fedvault.formats.signatures import SigningKey
 from fedvault.home.directory import Home
 from fedvault.home.trusted_epochs import apply_trusted_epoch
 from fedvault.ledger.config_rules import list_endpoints
 from fedvault.network.pool import ConnectionPool
+from fedvault.network.routes import format_key_route, format_name_route
 from fedvault.network.server import Server
+from fedvault.network.shared_port import PortClaim
 from fedvault.remote.ledger_client import CONFIRMATION_SECONDS, LedgerClient
 from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.tasks import ConditionWaiters, cancel_tasks
@@ -26,6 +29,10 @@ from fedvault.services.server_usage import count_requests
 KEY_POLL_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
+
+
+def format_port_owner(genesis: Genesis, organization: str) -> str:
+    return f"{genesis.consortium_id.hex()}/{organization}"
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,6 +76,10 @@ class ServiceOptions:
         member = config.members_by_name.get(self.home.name)
         process = format_aggregator_process(self.machine_index) if self.machine_index else self.key_name
         return dict(list_endpoints(member)).get(f"{member.name}-{process}") if member else None
+
+    def create_port_claim(self, public_key: bytes) -> PortClaim:
+        routes = [format_key_route(public_key), format_name_route(self.key_name)]
+        return PortClaim(format_port_owner(self.home.genesis, self.home.name), routes)
 
     def load_keys(self) -> list[SigningKey]:
         return self.home.load_signing_keys(self.key_name)
@@ -181,7 +192,8 @@ async def _start_listening(server: Server, identity: ServerIdentity, address: st
         logger.warning("%s; looking for a newer address in the ledger", error)
         if (current := await _fetch_own_address(identity)) is None or current == address:
             raise UnavailableError(
-                f"{error}; correct it with `fedvault governance set-address`, or bind another with --listen"
+                f"{error}; correct it with `fedvault governance set-address`, or bind another with --listen. "
+                "Servers share a port only if one user runs them"
             ) from error
     identity.address = current
     await server.start(current)
@@ -199,6 +211,7 @@ async def run_server(
     """
     disk_check = DiskCheck(identity.options.data_directory, identity.options.directory_owner, check_writes)
     server.handler = disk_check.wrap_handler(count_requests(server))
+    server.port_claim = identity.options.create_port_claim(identity.key.public_key)
     logger.info("using public_key=%s, address=%s", identity.key.public_key.hex(), identity.address)
     try:
         if identity.address:

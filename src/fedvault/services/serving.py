@@ -19,6 +19,7 @@ from fedvault.services.lifecycle import ServiceOptions
 
 Service: TypeAlias = Callable[[ServiceOptions], Coroutine[Any, Any, None]]
 
+SERVER_KEY_PATTERN = r"validator|aggregator|inspector|storage-[0-9]+"
 SERVICE_FUNCTIONS = {
     "validator": "run_validator",
     "storage": "run_storage_node",
@@ -31,9 +32,9 @@ logger = logging.getLogger(__name__)
 
 def get_role(key_name: str) -> str:
     """Return the role of the process whose key is `key_name`."""
-    if not re.fullmatch(r"validator|aggregator|inspector|storage-[0-9]+", key_name):
+    if not re.fullmatch(SERVER_KEY_PATTERN, key_name):
         raise InvalidInputError(
-            f"the role is {key_name!r}, expected validator, aggregator, inspector or storage-N"
+            f"the role is {key_name!r}, expected all, validator, aggregator, inspector or storage-N"
         )
     return key_name.partition("-")[0]
 

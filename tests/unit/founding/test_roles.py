@@ -39,7 +39,7 @@ def test_member_has_only_the_keys_and_ports_of_its_roles(tmp_path):
     key_names = {path.stem for path in cluster.get_member_home("clinic").glob("keys/*")}
     assert key_names == {"admin", "submit", "client", "decryption"}
     processes = cluster.read_processes()
-    assert len(processes) == count_ports(settings)
+    assert len({process.address for process in processes}) == count_ports(settings)
     expected = ["neutral-aggregator", *(f"archive-storage-{index}" for index in range(4)), "inspector-0"]
     assert [item.name for item in processes if not item.member.startswith("member")] == expected
 

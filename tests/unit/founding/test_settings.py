@@ -108,7 +108,7 @@ def test_each_aggregator_machine_is_a_process_with_the_aggregator_key(tmp_path):
     config = create_genesis(tmp_path, text).config
     assert config.link_rates == {"north": 1000, "east": 1000, "south": 1000, "west": 200}
     processes = ClusterDirectory(tmp_path / "cluster").select_processes()
-    assert len({process.address for process in processes}) == len(processes) == 4 * 6 + 3
+    assert (len({process.address for process in processes}), len(processes)) == (4 + 3, 4 * 6 + 3)
     assert processes.pop().name == "inspector-0"
     assert [(process.name, process.key_name, process.machine_index) for process in processes[-3:]] == [
         ("west-aggregator", "aggregator", 0),

@@ -61,7 +61,7 @@ def test_own_registration_keeps_the_machine_count(scenario, name, addresses):
     [
         ("aggregator-3", "c:1", RefusedError, "no process"),
         ("aggregator-2", "A:1", InvalidInputError, "same address"),
-        ("validator", "b:1", InvalidInputError, "same address"),
+        ("aggregator", "b:1", InvalidInputError, "same address"),
         ("aggregator-1", "a", InvalidInputError, "HOST:PORT"),
     ],
 )

@@ -229,7 +229,7 @@ def create_node_state(scenario, node_id, state):
     return NodeStateRecord(change, scenario.consortium.sign(owner.admin_key, Tag.NODE_STATE, change))
 
 
-def test_lost_nodes_block_no_edit_and_cannot_return_to_a_reused_address(scenario):
+def test_lost_nodes_block_no_edit_and_can_return_to_a_shared_address(scenario):
     for node_id in range(2, 14):
         scenario.commit(create_node_state(scenario, node_id, "lost"))
     scenario.commit(scenario.create_edit("member-00", *DISABLE_SUBMIT_KEY))
@@ -238,7 +238,7 @@ def test_lost_nodes_block_no_edit_and_cannot_return_to_a_reused_address(scenario
     )
     additions = builders.list_node_additions("member-01", [2], scenario.config.nodes[2].endpoint.address)
     scenario.commit(scenario.create_edit("member-01", *additions))
-    scenario.assert_refused(create_node_state(scenario, 2, "active"), InvalidInputError, "same address")
+    scenario.commit(create_node_state(scenario, 2, "active"))
 
 
 def test_edits_are_limited_except_disabling_the_submit_key(scenario):

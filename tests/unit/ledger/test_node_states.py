@@ -13,6 +13,7 @@ from fedvault.formats.governance import SetParameters, SetRoles
 from fedvault.formats.repair import OwnNodeStateRecord
 from fedvault.ledger.budgets import CONFIG_CHANGES, NODE_CHANGES
 from fedvault.ledger.config_rows import find_config
+from fedvault.ledger.config_rules import check_config
 from fedvault.ledger.rules import apply_record
 from fedvault.ledger.tables import Table
 from fedvault.ledger.transition import DuplicateRecordError
@@ -116,11 +117,14 @@ def test_node_stays_lost_after_a_proposal_has_retired_it(scenario):
     scenario.assert_refused(scenario.create_own_change("active", DAY_MS), match="no automatic declaration")
 
 
-def test_node_stays_lost_once_a_replacement_has_its_address(scenario):
+def test_node_returns_beside_a_replacement_with_its_address_only_from_version_4(scenario):
     scenario.commit(scenario.create_declaration("validators"))
     address = scenario.config.nodes[NODE_ID].endpoint.address
     scenario.commit(scenario.create_edit(OWNER, *list_node_additions(OWNER, [2], address)))
-    scenario.assert_refused(scenario.create_own_change("active", DAY_MS), InvalidInputError, "same address")
+    check_config(replace(scenario.config, version=3))
+    scenario.commit(scenario.create_own_change("active", DAY_MS))
+    with pytest.raises(InvalidInputError, match="same address"):
+        check_config(replace(scenario.config, version=3))
 
 
 def test_loss_record_of_version_2_permits_no_reinstatement_and_version_3_refuses_it(scenario):

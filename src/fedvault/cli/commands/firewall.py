@@ -23,11 +23,14 @@ def firewall(home: Path, timeout: float) -> None:
         head, is_current = client.run(fetch_head(client.session.ledger, timeout * 3 / 4), None)
     servers = list_servers(head.config)
     own_servers = [server for server in servers if server.member == client.home.name]
+    names: dict[tuple[str, str], list[str]] = {}
+    for direction, selected in (("outbound", servers), ("inbound", own_servers)):
+        for server in selected:
+            names.setdefault((direction, server.endpoint.address), []).append(server.name)
     rules = [
-        {"direction": direction, "host": host, "port": port, "server": server.name}
-        for direction, selected in (("outbound", servers), ("inbound", own_servers))
-        for server in selected
-        for host, port in [parse_address(server.endpoint.address)]
+        {"direction": direction, "host": host, "port": port, "server": ",".join(server_names)}
+        for (direction, address), server_names in names.items()
+        for host, port in [parse_address(address)]
     ]
     if not is_current:
         print_progress("No quorum answered, so the list may be outdated. Allow it, and run this again.")

@@ -1,5 +1,6 @@
 """`fedvault found`."""
 
+from itertools import count
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -22,7 +23,7 @@ from fedvault.errors import InvalidInputError
 if TYPE_CHECKING:
     from fedvault.formats.genesis import GenesisFile
 
-DEFAULT_BASE_PORT = 7400
+DEFAULT_PORT = 7400
 DEFAULT_INSPECTOR_PORT = 7399
 DEFAULT_STORAGE_NODE_COUNT = 4
 
@@ -83,12 +84,11 @@ def _write_genesis(output: Path, genesis_file: "GenesisFile") -> None:
     help="Repeatable. Default: all, and it aggregates only if it is appointed.",
 )
 @click.option("--host", help="The name or IP address at which the others reach the servers.")
+@click.option("--port", type=click.IntRange(1, 65535), help=f"Of all servers. Default: {DEFAULT_PORT}.")
 @click.option(
     "--base-port",
     type=click.IntRange(1, 65535),
-    default=DEFAULT_BASE_PORT,
-    show_default=True,
-    help="The validator's port. The aggregator has the next, and the storage nodes those after it.",
+    help="Give each server its own port: the validator this one, then the aggregator and the storage nodes.",
 )
 @click.option("--storage-nodes", type=click.IntRange(0, 64), help=f"Default: {DEFAULT_STORAGE_NODE_COUNT}.")
 @click.option("--aggregator-machines", type=click.IntRange(1, 16), default=1, show_default=True)
@@ -107,7 +107,8 @@ def create_member(
     region: str,
     roles: tuple[str, ...],
     host: str | None,
-    base_port: int,
+    port: int | None,
+    base_port: int | None,
     storage_nodes: int | None,
     aggregator_machines: int,
     overrides: tuple[str, ...],
@@ -121,6 +122,8 @@ def create_member(
     from fedvault.home.identity import create_member_home
 
     roles = roles or ROLE_CHOICES
+    if port and base_port:
+        raise click.UsageError("expected at most one of --port and --base-port")
     if storage_nodes and "storage" not in roles:
         raise click.UsageError("--storage-nodes needs --role storage")
     if aggregator_machines > 1 and "aggregator" not in roles:
@@ -128,11 +131,13 @@ def create_member(
     node_count = DEFAULT_STORAGE_NODE_COUNT if storage_nodes is None else storage_nodes
     machines = list(map(format_aggregator_process, range(1, aggregator_machines)))
     processes = ["validator", "aggregator", *(f"storage-{index}" for index in range(node_count)), *machines]
-    addresses = {
-        process: f"{host}:{port}"
-        for port, process in enumerate(processes, base_port)
-        if process.partition("-")[0] in roles
-    }
+    if base_port:
+        ports = dict(zip(processes, count(base_port)))
+    else:
+        # An aggregator's machines have the same key, so they cannot share an address.
+        port = port or DEFAULT_PORT
+        ports = dict.fromkeys(processes, port) | dict(zip(machines, count(port + 1)))
+    addresses = {item: f"{host}:{ports[item]}" for item in processes if item.partition("-")[0] in roles}
     if addresses and host is None:
         raise click.UsageError("expected --host, because these roles run servers")
     for override in overrides:
@@ -182,10 +187,14 @@ def create_auditor(home: Path, name: str, encrypt: bool) -> None:
 )
 @click.option("--name", help="A neutral organization's name on the ledger.")
 @click.option("--host", required=True, help="The name or IP address at which the others reach the server.")
-@click.option("--port", type=click.IntRange(1, 65535), default=DEFAULT_INSPECTOR_PORT, show_default=True)
+@click.option(
+    "--port",
+    type=click.IntRange(1, 65535),
+    help=f"Default: {DEFAULT_INSPECTOR_PORT}, or in a member's home the port of its other servers.",
+)
 @_encrypt_option
 @offline_options
-def create_inspector(home: Path, name: str | None, host: str, port: int, encrypt: bool) -> None:
+def create_inspector(home: Path, name: str | None, host: str, port: int | None, encrypt: bool) -> None:
     """Each inspector of masked rounds: create its keys and its public file.
 
     A member or an auditor that also inspects can read every update.
@@ -195,11 +204,12 @@ def create_inspector(home: Path, name: str | None, host: str, port: int, encrypt
 
     if name is not None:
         passphrase = read_first_passphrase() if encrypt else None
-        identity.create_inspector_home(home, name, f"{host}:{port}", passphrase)
+        identity.create_inspector_home(home, name, f"{host}:{port or DEFAULT_INSPECTOR_PORT}", passphrase)
         _print_home(home, name)
         return
     if encrypt or not (home / IDENTITY_FILE_NAME).exists():
         raise click.UsageError("expected --name, or the --home of a member or an auditor and no --encrypt")
+    port = port or identity.find_member_port(Home(home)) or DEFAULT_INSPECTOR_PORT
     inspector = identity.create_hosted_inspector(Home(home), f"{host}:{port}")
     path = home / identity.INSPECTOR_FILE_NAME
     print_result(
@@ -333,7 +343,7 @@ def merge_genesis(proposal: Path, approvals: tuple[Path, ...], output: Path) -> 
 @click.argument("genesis", type=INPUT_FILE)
 @home_option
 @model_options
-@click.option("--data-directory", type=DIRECTORY, help="A member's validator data directory.")
+@click.option("--data-directory", type=DIRECTORY, help="That of `serve all` or of `serve validator`.")
 @offline_options
 def install_genesis(
     genesis: Path, home: Path, model: Path | None, layout: Path | None, data_directory: Path | None

@@ -327,7 +327,7 @@ def show_status(home: Path, timeout: float) -> None:
     print_result(value, lines)
 
 
-@governance.command("add-node", epilog=format_examples("governance add-node store5.north.example:7406"))
+@governance.command("add-node", epilog=format_examples("governance add-node fv.north.example:7400"))
 @address_argument
 @click.option("--index", type=click.IntRange(0, 9999), help="The N of storage-N. Default: the next one.")
 @click.option("--public-key", type=parse_public_key, metavar="HEX", help="From `keys create storage-N`.")
@@ -343,18 +343,22 @@ def add_node(
         home, timeout, lambda session: add_storage_node(session, address, index, public_key)
     )
     name = f"{Home(home).name}-{key_name}"
-    text = f"Added {name}. Start it with: fedvault serve {key_name}"
+    text = f"Added {name}. `serve all` starts it by itself. Otherwise, run: fedvault serve {key_name}"
     print_result({"node": name, "ledger_index": ledger_index}, text)
 
 
 @governance.command(
-    "set-address", epilog=format_examples("governance set-address storage-2 store9.north.example:7404")
+    "set-address",
+    epilog=format_examples(
+        "governance set-address storage-2 store9.north.example:7400",
+        "governance set-address all fv.north.example:443",
+    ),
 )
 @click.argument("process")
 @address_argument
 @client_options()
 def change_address(process: str, address: str, home: Path, timeout: float) -> None:
-    """Change the address of your validator, storage-N, aggregator[-N] or inspector, without approval."""
+    """Change the address of your validator, storage-N, aggregator[-N], inspector or all, without approval."""
     from fedvault.governance.own_keys import set_address
 
     ledger_index = run_operation(home, timeout, lambda session: set_address(session, process, address))

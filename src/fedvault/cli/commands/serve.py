@@ -1,11 +1,17 @@
 """`fedvault serve`."""
 
+import logging
 import re
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
 from fedvault.cli.options import DIRECTORY, format_examples, home_option, json_option
+from fedvault.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from fedvault.home.directory import Home
 
 
 def _check_local_directory(context: click.Context, parameter: click.Parameter, directory: Path) -> Path:
@@ -15,10 +21,36 @@ def _check_local_directory(context: click.Context, parameter: click.Parameter, d
     return directory
 
 
+def _serve_all(home: "Home", directory: Path, machine: int, monitor: str | None, options: list[str]) -> None:
+    """`options` are passed to every server."""
+    from fedvault.formats.config import format_aggregator_process
+    from fedvault.runtime.files import create_directory
+    from fedvault.runtime.locks import lock_directory
+    from fedvault.services.supervisor import Supervisor, list_server_names, select_data_directory
+
+    def list_commands() -> dict[str, list[str]]:
+        home_argument, commands = f"--home={home.directory}", {}
+        for name in list_server_names(home):
+            process = format_aggregator_process(machine) if name == "aggregator" else name
+            path = select_data_directory(directory, process)
+            commands[process] = ["serve", process, home_argument, f"--data-directory={path}", *options]
+        return commands | ({"monitor": ["monitor", home_argument, f"--listen={monitor}"]} if monitor else {})
+
+    if not list_server_names(home):
+        raise InvalidInputError(f"{home.key_directory} has no key of a server")
+    logging.getLogger(__name__).info("starting", extra={"consortium_id": home.genesis.consortium_id.hex()})
+    create_directory(directory, 0o700)
+    # The validator may have `directory` itself, and locks it.
+    with lock_directory(directory / "supervisor"):
+        Supervisor(list_commands).run()
+
+
 @click.command(
     epilog=format_examples(
+        "serve all --home /etc/fedvault --data-directory /var/lib/fedvault",
+        "serve all --home /etc/fedvault --data-directory /var/lib/fedvault --listen 0.0.0.0:7400",
         "serve validator --home /etc/fedvault --data-directory /var/lib/fedvault/validator",
-        "serve storage-2 --home /etc/fedvault --data-directory /mnt/disk2 --listen 0.0.0.0:7404",
+        "serve storage-2 --home /etc/fedvault --data-directory /mnt/disk2 --listen 0.0.0.0:7400",
         "serve aggregator --machine 2 --home /etc/fedvault --data-directory /var/lib/fedvault/aggregator-2",
         "serve inspector --home /etc/fedvault --data-directory /var/lib/fedvault/inspector",
     )
@@ -30,10 +62,11 @@ def _check_local_directory(context: click.Context, parameter: click.Parameter, d
     type=DIRECTORY,
     required=True,
     callback=_check_local_directory,
-    help="Used by this process alone.",
+    help="Used by this process alone. With `all`, each server has a subdirectory with its name.",
 )
 @click.option("--listen", metavar="HOST:PORT", help="Default: the process's address on the ledger.")
 @click.option("--machine", type=click.IntRange(0), help="The index of this aggregator machine. Default: 0.")
+@click.option("--monitor", metavar="HOST:PORT", help="With `all`, also run `fedvault monitor` there.")
 @click.option(
     "--log-level",
     type=click.Choice(["debug", "info", "warning", "error"]),
@@ -43,10 +76,17 @@ def _check_local_directory(context: click.Context, parameter: click.Parameter, d
 )
 @json_option
 def serve(
-    role: str, home: Path, data_directory: Path, listen: str | None, machine: int | None, log_level: str
+    role: str,
+    home: Path,
+    data_directory: Path,
+    listen: str | None,
+    machine: int | None,
+    monitor: str | None,
+    log_level: str,
 ) -> None:
-    """Run one server until SIGTERM. ROLE is validator, aggregator, inspector or storage-N.
+    """Run servers until SIGTERM. ROLE is all, validator, aggregator, inspector or storage-N.
 
+    `all` runs each server whose key the home has, and restarts one that exits.
     The ROLE aggregator-N is short for aggregator --machine N.
     """
     from fedvault.formats.config import MAX_AGGREGATOR_MACHINES, format_aggregator_process
@@ -60,11 +100,20 @@ def serve(
         check_address(listen, "--listen")
     if machine is None and (match := re.fullmatch(r"aggregator-([0-9]{1,9})", role)):
         role, machine = "aggregator", int(match[1])
-    if machine is not None and (role != "aggregator" or machine >= MAX_AGGREGATOR_MACHINES):
+    if machine is not None and (role not in ("aggregator", "all") or machine >= MAX_AGGREGATOR_MACHINES):
         raise click.UsageError(
             f"--machine is {machine} for {role}, expected the role aggregator and an index below "
             f"{MAX_AGGREGATOR_MACHINES}"
         )
+    if monitor is not None and role != "all":
+        raise click.UsageError(f"--monitor is set for {role}, expected the role all")
+    if role == "all":
+        if monitor is not None:
+            check_address(monitor, "--monitor")
+        configure_logging(f"{Home(home).name}-supervisor", log_level)
+        arguments = [f"--log-level={log_level}", *([f"--listen={listen}"] if listen else [])]
+        _serve_all(Home(home), data_directory, machine or 0, monitor, arguments)
+        return
     key_name = "storage-0" if role == "storage" else role
     options = ServiceOptions(Home(home), key_name, data_directory, listen, machine or 0)
     process = format_aggregator_process(machine) if machine else key_name
