@@ -1,6 +1,7 @@
 """Rounds continue, with no operator, while one of three inspectors fails or lies."""
 
 import shutil
+from unittest import mock
 
 import pytest
 
@@ -9,7 +10,7 @@ from fedvault.home.identity import create_inspector_home
 from fedvault.local_cluster.creation import build_inspector_process
 from fedvault.local_cluster.ports import HOST
 from tests.cluster.governance_support import execute_proposal, read_head
-from tests.cluster.harness import wait_until
+from tests.cluster.harness import TIMEOUT, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.support import faulty_inspectors
 from tests.support.deferred_timeouts import defer_timeouts
@@ -27,6 +28,35 @@ def shared_cluster(create_module_cluster):
 
 def count_approvals(cluster, name):
     return cluster.get_status(name).gauges["approved_updates"]
+
+
+def count_stored_updates(cluster, name):
+    return cluster.get_status(name).gauges["stored_updates"]
+
+
+def test_every_inspector_stores_the_seeds_and_only_a_majority_expands_them(shared_cluster):
+    """Each inspector is the standby of an update, and its seeds alone then unmask the sum."""
+    current, count = MaskedRound(shared_cluster), len(shared_cluster.members)
+    with mock.patch("fedvault.remote.inspectors.MIN_STANDBY_SECONDS", TIMEOUT):
+        current.submit_updates()
+    wait_until(lambda: {count_stored_updates(shared_cluster, name) for name in INSPECTORS} == {count})
+    assert sorted(count_approvals(shared_cluster, name) for name in INSPECTORS) == [2, 3, 3]
+    shared_cluster.kill(*INSPECTORS)
+    try:
+        shared_cluster.start(INSPECTORS[0])
+        current.close()
+        current.check_model()
+    finally:
+        shared_cluster.start()
+
+
+@pytest.mark.parametrize("behavior", ["refuse_updates", "forge_replies"])
+def test_standby_is_asked_at_once_after_a_failure(shared_cluster, behavior):
+    with (
+        run_faulty(shared_cluster, getattr(faulty_inspectors, behavior), INSPECTORS[:1]),
+        mock.patch("fedvault.remote.inspectors.MIN_STANDBY_SECONDS", 2 * TIMEOUT),
+    ):
+        MaskedRound(shared_cluster).finish()
 
 
 @pytest.mark.parametrize(
@@ -79,7 +109,7 @@ def test_slow_inspector_gets_the_seeds_after_the_majority(shared_cluster):
         current.submit_updates()
     finally:
         shared_cluster.resume(INSPECTORS[2])
-    wait_until(lambda: count_approvals(shared_cluster, INSPECTORS[2]) == len(shared_cluster.members))
+    wait_until(lambda: count_stored_updates(shared_cluster, INSPECTORS[2]) == len(shared_cluster.members))
     shared_cluster.kill(*INSPECTORS[:2])
     try:
         current.close()

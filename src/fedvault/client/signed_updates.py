@@ -1,5 +1,6 @@
 """Signing, uploading and certifying an update. The caller decides whether it may be signed."""
 
+import asyncio
 from collections.abc import Callable
 from functools import partial
 
@@ -46,6 +47,8 @@ class SignedUpdate:
 
     def __init__(self, session: Session, head: Head, encoded: EncodedUpdate) -> None:
         self._session, self.encoded, self._key = session, encoded, load_submit_key(session, head)
+        # The caller sets this once it waits for nothing but the approvals.
+        self.needs_approvals = asyncio.Event()
         self._round_config, self._approvals = head.round_config, tuple[MemberSignature, ...]()
         consortium_id, blob = session.genesis.consortium_id, encoded.statement.blob
         self.authorization = sign_statement(self._key, consortium_id, encoded.statement)
@@ -100,11 +103,18 @@ class SignedUpdate:
             session = self._session
             signed = sign_statement(self._key, session.genesis.consortium_id, await self.complete_statement())
             self._approvals = await collect_approvals(
-                session.pool, session.ledger, self._round_config, signed, masker.seeds, self._report_cause
+                session.pool,
+                session.ledger,
+                self._round_config,
+                signed,
+                masker.seeds,
+                self._report_cause,
+                self.needs_approvals,
             )
 
     async def certify(self) -> RecordProof:
         """Complete the upload, and commit its record. The proof may be that of an earlier, equal update."""
+        self.needs_approvals.set()
         await self.collect_approvals()
         return await certify_blob(self._session.ledger, self.upload, self._create_record)
 
@@ -129,7 +139,7 @@ class _ShardSender:
         The first announcement starts their reads, the second has enough shards, and the last has all sources.
         """
         holders, code = self._holders, self._encoded.statement.blob.header.code
-        counts = (code.data_shards + 1) // 2, code.data_shards, code.shard_count
+        counts = (code.data_shards + 1) // 2, code.data_shards + 1, code.shard_count
         sent_count = len(holders) - holders.count(None)
         if self.statement and any(self._announced_count < count <= sent_count for count in counts):
             table = b"" if self._announced_count else self._encoded.shards.table

@@ -341,6 +341,7 @@ class Submission:
                 await signed.upload.resume(self.ledger.head.config)
             set_stage(UPLOAD_STAGE)
             await signed.upload.complete(self.ledger.head.config)
+            signed.needs_approvals.set()
             for task, stage, code in (
                 (dry_run, RESERVATION_STAGE, "no_quorum"),
                 (home_sync, "recording the update in the home", "timeout"),

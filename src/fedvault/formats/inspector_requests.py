@@ -12,11 +12,13 @@ from fedvault.formats.statements import SignedStatement
 class InspectUpdate(Struct, frozen=True, tag="inspect_update"):
     """A sender's request for the approval of its masked update.
 
-    Reply: the INSPECTION signature of `Statement.inspection_claim`, once the seeds are durable.
+    Reply: the INSPECTION signature of `Statement.inspection_claim`, once the seeds are durable. With
+    `is_standby`, the inspector only stores the seeds, and replies None.
     """
 
     signed: SignedStatement
     seeds: SeedList
+    is_standby: bool = False
 
 
 class GetReleasedSeeds(RoundScoped, frozen=True, tag="get_released_seeds"):

@@ -1,4 +1,4 @@
-"""The calls to a round's inspectors. Each asks all of them, so one that is down or lies delays nothing.
+"""The calls to a round's inspectors. One that is down or lies delays only an approval, and briefly.
 
 The functions retry until they are cancelled. `round_config` is the config that the round pins.
 """
@@ -22,13 +22,21 @@ from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.seeds import hash_seeds, is_release_valid, list_released_seeds
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import LedgerClient
-from fedvault.runtime.tasks import set_timeout_cause, start_background_task, start_tasks, wait_at_most
+from fedvault.runtime.tasks import (
+    set_timeout_cause,
+    start_background_task,
+    start_tasks,
+    wait_at_most,
+    wait_for_first,
+)
 
 # A repeated request joins the work of the first one, so this timeout only detects a lost connection.
 ATTEMPT_SECONDS = 60.0
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 1.0
 # After a majority has approved, the requests to the other inspectors continue for this long.
 LATE_APPROVAL_SECONDS = 60.0
+# The standbys are asked no sooner than this long after the first approval, unless an inspector fails.
+MIN_STANDBY_SECONDS = 0.5
 # An inspector whose copy of the ledger lags gives these refusals to a correct caller.
 _TEMPORARY_REFUSAL_CODES = ("unauthorized", "round_not_open")
 
@@ -76,6 +84,25 @@ def _combine_refusals(subject: str, refusals: Mapping[str, FedvaultError]) -> Fe
     return create_error(code, f"the inspectors refuse {subject} ({causes})")
 
 
+def list_standbys(round_config: Config, statement: Statement) -> list[str]:
+    """Return the inspectors that a majority does not need. They rotate over the senders and the rounds."""
+    names = sorted(round_config.active_inspectors)
+    start = statement.round_number + sum(name < statement.member for name in round_config.trainers)
+    indexes = range(start, start + len(names) - compute_majority(len(names)))
+    return [names[index % len(names)] for index in indexes]
+
+
+async def _wait_until_late(has_approval: asyncio.Event, is_needed: asyncio.Event | None) -> None:
+    """Every majority has a correct inspector, so the first approval is no later than a correct one."""
+    loop = asyncio.get_running_loop()
+    start_time = loop.time()
+    await has_approval.wait()
+    approval_seconds = loop.time() - start_time
+    await asyncio.sleep(MIN_STANDBY_SECONDS)
+    if is_needed:
+        await wait_at_most(is_needed.wait(), approval_seconds)
+
+
 async def collect_approvals(
     pool: ConnectionPool,
     ledger: LedgerClient,
@@ -83,36 +110,50 @@ async def collect_approvals(
     signed: SignedStatement,
     seeds: bytes,
     report_cause: Callable[[str], None] = set_timeout_cause,
+    is_needed: asyncio.Event | None = None,
 ) -> tuple[MemberSignature, ...]:
     """Return the `approvals` of a MaskedUpdateRecord. `seeds` go only to the keys that the round pins.
 
+    A standby stores the seeds, and expands them only once another inspector has failed or is late. Until
+    `is_needed` is set, the caller has other work, and an inspector may take twice as long as the first.
     Raise the inspectors' RefusedError or InvalidInputError once their refusals leave no majority.
     """
-    request, claim = InspectUpdate(signed, seeds), signed.statement.inspection_claim
+    claim = signed.statement.inspection_claim
     inspectors, consortium_id = round_config.active_inspectors, ledger.genesis.consortium_id
     required_count = compute_majority(len(inspectors))
     approvals: dict[str, bytes] = {}
     refusals: dict[str, FedvaultError] = {}
-    is_settled = asyncio.Event()
+    is_settled, has_approval, has_failure = asyncio.Event(), asyncio.Event(), asyncio.Event()
 
-    async def request_approval(name: str) -> None:
+    async def send_request(name: str, is_standby: bool) -> None:
+        endpoint = get_pinned_endpoint(ledger.shared.head.config, round_config, name)
+        request = InspectUpdate(signed, seeds, is_standby)
+        signature = await pool.call(endpoint, request, Signature | None, timeout=ATTEMPT_SECONDS)
+        if is_standby:
+            return
+        if not signature or not is_signature_valid(
+            endpoint.public_key, Tag.INSPECTION, consortium_id, claim, signature
+        ):
+            raise IntegrityError("its signature is invalid")
+        approvals[name] = signature
+        has_approval.set()
+
+    async def repeat_request(name: str, is_standby: bool) -> None:
         delay = MIN_RETRY_SECONDS
         while not is_settled.is_set():
-            endpoint = get_pinned_endpoint(ledger.shared.head.config, round_config, name)
             try:
-                signature = await pool.call(endpoint, request, Signature, timeout=ATTEMPT_SECONDS)
-                if not is_signature_valid(
-                    endpoint.public_key, Tag.INSPECTION, consortium_id, claim, signature
-                ):
-                    raise IntegrityError("its signature is invalid")
-                approvals[name] = signature
+                await send_request(name, is_standby)
                 break
             except FedvaultError as error:
-                # A refusal is not repeated, so another inspector's retries must not hide it.
-                causes = (refusals | {name: error}).items()
-                report_cause("; ".join(f"the inspector {key!r}: {cause}" for key, cause in causes))
-                if _is_refusal(error) and error.code not in _TEMPORARY_REFUSAL_CODES:
-                    refusals[name] = error
+                is_final = _is_refusal(error) and error.code not in _TEMPORARY_REFUSAL_CODES
+                if not is_standby:
+                    has_failure.set()
+                    # A refusal is not repeated, so another inspector's retries must not hide it.
+                    causes = (refusals | {name: error}).items()
+                    report_cause("; ".join(f"the inspector {key!r}: {cause}" for key, cause in causes))
+                    if is_final:
+                        refusals[name] = error
+                if is_final:
                     break
             await wait_at_most(is_settled.wait(), delay)
             delay = min(2 * delay, MAX_RETRY_SECONDS)
@@ -121,8 +162,11 @@ async def collect_approvals(
 
     if not inspectors:
         raise InvalidInputError(f"round {signed.statement.round_id} pins no inspector")
-    tasks = [start_background_task(request_approval(name)) for name in inspectors]
+    standbys = list_standbys(round_config, signed.statement)
+    tasks = [start_background_task(repeat_request(name, name in standbys)) for name in inspectors]
     try:
+        await wait_for_first(is_settled.wait(), has_failure.wait(), _wait_until_late(has_approval, is_needed))
+        tasks += [start_background_task(repeat_request(name, False)) for name in standbys]
         await is_settled.wait()
     finally:
         # Each further inspector that stores the seeds is one more source for their release.

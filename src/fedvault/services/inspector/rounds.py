@@ -49,8 +49,9 @@ class InspectedRound:
         self.log = store.get_log(self.round_id, masked_round.context)
         self._view, self._store, self._expander = view, store, expander
         self._is_loaded = self._has_ended = False
-        # The next three are by claim digest. A claim has durable seeds once it is in `_seeds`.
+        # The next four are by claim digest. A claim has durable seeds once it is in `_seeds`.
         self._seeds: dict[bytes, bytes] = {}
+        self._writes: dict[bytes, asyncio.Task[None]] = {}
         self._verdicts: dict[bytes, VerdictEntry] = {}
         self._inspections: dict[bytes, asyncio.Task[None]] = {}
         self._challenges: defaultdict[str, set[bytes]] = defaultdict(set)
@@ -58,6 +59,10 @@ class InspectedRound:
         self._logged_decision: bytes | None = None
         # For each input: its claim digest, and the indexes of its released seeds. Or why nothing is released.
         self._release: dict[str, tuple[bytes, list[int]]] | RefusedError | None = None
+
+    @property
+    def stored_count(self) -> int:
+        return len(self._seeds)
 
     def count_verdicts(self) -> Counter[bool]:
         """Return the numbers of approved and refused claims, under True and False."""
@@ -67,15 +72,26 @@ class InspectedRound:
         if self._has_ended:
             raise RefusedError(f"round {self.round_id} has ended", "round_closed")
 
+    async def _write_seeds(self, claim: bytes, member: str, seeds: bytes) -> None:
+        try:
+            await _run_file_operation(self.log.append_entry, self._store.encrypt_seeds(claim, member, seeds))
+            self._seeds[claim] = seeds
+        except UnavailableError as error:
+            logger.error("%s", error)
+        finally:
+            del self._writes[claim]
+            self._view.changes.notify()
+
+    async def _store_seeds(self, claim: bytes, member: str, seeds: bytes) -> bool:
+        """Return whether the seeds are durable. All requests for `claim` share a write, and cancel none."""
+        if claim not in self._seeds and claim not in self._writes:
+            self._writes[claim] = start_background_task(self._write_seeds(claim, member, seeds))
+        await self._view.changes.wait_until(lambda: claim not in self._writes or self._has_ended, None)
+        return claim in self._seeds
+
     async def _inspect_claim(self, claim: bytes, statement: Statement, seeds: bytes) -> None:
         """Store the seeds while their masks are expanded. Without a verdict afterwards, the disk refused."""
         member, start_time = statement.member, time.monotonic()
-
-        async def store_seeds() -> None:
-            if claim not in self._seeds:
-                entry = self._store.encrypt_seeds(claim, member, seeds)
-                await _run_file_operation(self.log.append_entry, entry)
-                self._seeds[claim] = seeds
 
         async def find_refusal() -> str | None:
             # Each sender has one position in the queue, so its further challenges delay only itself.
@@ -88,7 +104,8 @@ class InspectedRound:
 
         try:
             async with start_tasks(find_refusal()) as (expansion,):
-                await store_seeds()
+                if not await self._store_seeds(claim, member, seeds):
+                    return
                 self._verdicts[claim] = verdict = VerdictEntry(claim, await expansion)
             self._view.changes.notify()
             fields = {"round": str(self.round_id), "member": member, "refusal": verdict.refusal}
@@ -100,11 +117,8 @@ class InspectedRound:
             del self._inspections[claim]
             self._view.changes.notify()
 
-    async def approve_update(self, statement: Statement, seeds: bytes) -> None:
-        """Return once the update has passed and its seeds are durable. The sender has been authenticated.
-
-        An inspection outlasts its request, because a sender stops waiting once it has a majority.
-        """
+    async def _admit_claim(self, statement: Statement, seeds: bytes) -> bytes:
+        """Return the claim's digest, which counts as one of its sender's challenges from now on."""
         member, masking, claim = statement.member, statement.masking, compute_claim_digest(statement)
         if masking is None:
             raise InvalidInputError(f"round {self.round_id} is masked, and the statement is not")
@@ -119,6 +133,20 @@ class InspectedRound:
                 "conflict",
             )
         self._challenges[member].add(claim)
+        return claim
+
+    async def keep_seeds(self, statement: Statement, seeds: bytes) -> None:
+        """Return once the seeds are durable, without an inspection. The sender has been authenticated."""
+        if not await self._store_seeds(await self._admit_claim(statement, seeds), statement.member, seeds):
+            self._check_current()
+            raise UnavailableError("it cannot store the seeds")
+
+    async def approve_update(self, statement: Statement, seeds: bytes) -> None:
+        """Return once the update has passed and its seeds are durable. The sender has been authenticated.
+
+        An inspection outlasts its request, because a sender stops waiting once it has a majority.
+        """
+        claim = await self._admit_claim(statement, seeds)
         if claim not in self._verdicts and claim not in self._inspections:
             self._inspections[claim] = start_background_task(self._inspect_claim(claim, statement, seeds))
         await self._view.changes.wait_until(
@@ -224,4 +252,4 @@ class InspectedRound:
                     await asyncio.sleep(RETRY_SECONDS)
             await asyncio.Future()
         finally:
-            await cancel_tasks(self._inspections.values())
+            await cancel_tasks([*self._inspections.values(), *self._writes.values()])

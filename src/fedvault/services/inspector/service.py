@@ -102,7 +102,7 @@ class InspectorService:
             raise RefusedError(f"round {round_id} is not masked, or does not pin this inspector", "not_found")
         return self._rounds[task][0]
 
-    async def _approve_update(self, peer: Identity, request: InspectUpdate) -> bytes:
+    async def _approve_update(self, peer: Identity, request: InspectUpdate) -> bytes | None:
         statement, home = request.signed.statement, self._options.home
         if (peer.role, peer.name) != ("member", statement.member):
             raise RefusedError(f"{peer.name} is not the statement's member, {statement.member!r}")
@@ -115,6 +115,9 @@ class InspectorService:
             return self._get_round(head, statement.round_id)
 
         inspected = await self._check_at_current_head(check_request)
+        if request.is_standby:
+            await inspected.keep_seeds(statement, request.seeds)
+            return None
         pinned_key = inspected.head.round_config.active_inspectors[home.name].endpoint.public_key
         if (key := home.load_signing_key(self._options.key_name, pinned_key)).public_key != pinned_key:
             raise UnavailableError(f"its key file lacks the key that round {statement.round_id} pins")
@@ -172,6 +175,7 @@ class InspectorService:
         )
         gauges = {
             "pending_inspections": float(self._expander.pending_count),
+            "stored_updates": float(sum(item.stored_count for item, _ in self._rounds.values())),
             "approved_updates": float(sum(count[True] for count in counts)),
             "refused_updates": float(sum(count[False] for count in counts)),
         }

@@ -15,15 +15,17 @@ class Inspector:
         self._simulation, self._kind, self._seeds = simulation, kind, {}
         self.key = get_key(name, "inspector")
 
-    def _approve_update(self, statement, seeds):
+    def _approve_update(self, statement, seeds, is_standby):
         simulation = self._simulation
         if self._kind == "refusing":
             raise InvalidInputError("the inspector censors")
-        if self._kind != "approving":
+        if self._kind != "approving" and not is_standby:
             parameters = simulation.checker.parameters[statement.round_number]
             inspect_update(parameters, statement.member, statement.fingerprint, statement.masking, seeds)
         if self._kind != "lost_disk":
             self._seeds[statement.fingerprint] = seeds
+        if is_standby:
+            return None
         return self.key.sign(Tag.INSPECTION, simulation.genesis.consortium_id, statement.inspection_claim)
 
     async def _release_seeds(self, peer_key, number):
@@ -46,5 +48,5 @@ class Inspector:
 
     def handle_request(self, peer_key, request):
         if isinstance(request, InspectUpdate):
-            return self._approve_update(request.signed.statement, request.seeds)
+            return self._approve_update(request.signed.statement, request.seeds, request.is_standby)
         return self._release_seeds(peer_key, request.round_number)
