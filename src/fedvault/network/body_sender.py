@@ -61,6 +61,9 @@ class OutgoingBody:
 
     `on_written` is called when the last byte first goes to a socket, and `on_released` when `buffer` is no
     longer referenced. Each is called once, at the latest when the body is dropped.
+
+    The peer may have a part of a body that `is_repeated`, so none is sent before the acceptance. The
+    ranges in `kept_ranges` are that part, and are skipped.
     """
 
     call_id: int
@@ -68,6 +71,8 @@ class OutgoingBody:
     is_accepted: bool
     on_written: Callable[[], object] | None = None
     on_released: Callable[[], object] | None = None
+    is_repeated: bool = False
+    kept_ranges: list[range] = field(default_factory=list)
     offset: int = 0
     delivered_bytes: int = 0
 
@@ -117,14 +122,26 @@ class BodySender:
         self.bodies[body.call_id] = body
         self._body_bytes += len(body.buffer)
         self._unsent_bytes += len(body.buffer)
+        if body.kept_ranges:
+            self._skip_kept_ranges(body)
+            self._drop_if_delivered(body)
         self._wake_connections()
 
-    def accept_body(self, call_id: int) -> None:
+    def _skip_kept_ranges(self, body: OutgoingBody) -> None:
+        while body.kept_ranges and body.kept_ranges[0].start <= body.offset:
+            skipped_bytes = max(0, min(body.kept_ranges.pop(0).stop, len(body.buffer)) - body.offset)
+            body.offset += skipped_bytes
+            body.delivered_bytes += skipped_bytes
+            self._unsent_bytes -= skipped_bytes
+
+    def accept_body(self, call_id: int, kept_ranges: list[range]) -> None:
         """Stop counting the body of `call_id` against the window."""
         body = self.bodies.get(call_id)
         if body is not None and not body.is_accepted:
             body.is_accepted = True
             self.window_bytes += body.offset
+            body.kept_ranges = kept_ranges
+            self._skip_kept_ranges(body)
             self._drop_if_delivered(body)
             self._wake_connections()
 
@@ -196,7 +213,8 @@ class BodySender:
 
     def _find_unsent_body(self) -> OutgoingBody | None:
         for body in self.bodies.values():
-            if body.offset < len(body.buffer) and (body.is_accepted or self.window_bytes):
+            may_send = body.is_accepted or (self.window_bytes and not body.is_repeated)
+            if may_send and body.offset < len(body.buffer):
                 return body
         return None
 
@@ -220,9 +238,13 @@ class BodySender:
         if not body.is_accepted:
             length = min(length, self.window_bytes)
             self.window_bytes -= length
+        if body.kept_ranges:
+            length = min(length, body.kept_ranges[0].start - body.offset)
+        piece = Piece(body, body.offset, body.offset + length)
         body.offset += length
         self._unsent_bytes -= length
-        return Piece(body, body.offset - length, body.offset)
+        self._skip_kept_ranges(body)
+        return piece
 
     def record_sent(self, connection: "Connection", piece: Piece) -> None:
         body = piece.body

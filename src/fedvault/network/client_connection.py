@@ -12,6 +12,7 @@ from fedvault.formats.encoding import Buffer
 from fedvault.formats.signatures import SigningKey
 from fedvault.network import frames
 from fedvault.network.body_sender import OutgoingBody
+from fedvault.network.call_progress import CallProgress, PeerRates
 from fedvault.network.callbacks import report_exception
 from fedvault.network.connection import Connection
 from fedvault.network.data_connections import DataConnectionLimit, DataConnections
@@ -58,6 +59,8 @@ class Peer:
     client_key: SigningKey
     # The server that answers on a shared port if none has `public_key`.
     server_name: str = ""
+    # All peers of a pool share this.
+    rates: PeerRates = field(default_factory=PeerRates)
     refused_keys: set[bytes] = field(default_factory=set)
     connection: "ClientConnection | None" = None
     is_down: bool = False
@@ -73,6 +76,10 @@ class Peer:
         names = [format_name_route(self.server_name)] if self.server_name else []
         return [format_key_route(self.public_key), *names]
 
+    @property
+    def body_bytes(self) -> int:
+        return self.received_body_bytes + self.sent_body_bytes
+
 
 class PendingCall(asyncio.Future[bytes]):
     """The future of a reply's payload."""
@@ -83,11 +90,9 @@ class PendingCall(asyncio.Future[bytes]):
     body_bytes: int
     payload: bytes | None
     reply_time: float
+    progress: CallProgress
     timer: asyncio.TimerHandle | None = None
-    # The session's count of body bytes by which a correct server has delivered this call's.
-    end_bytes: float = math.inf
-    # The timeout starts again while messages arrive at this rate, up to `end_message_bytes` in total.
-    min_message_rate: float = math.inf
+    # The timeout starts again while messages arrive, up to this count of the connection's bytes.
     end_message_bytes: float = math.inf
 
     def cancel(self, msg: Any = None) -> bool:
@@ -112,6 +117,8 @@ class ClientConnection(ControlConnection):
         self.call_slots = asyncio.Semaphore(limits.max_client_calls)
         self.handshake_ended = asyncio.Event()
         self.close_error: FedvaultError | None = None
+        # Whether the session has ended although its server may still be reachable.
+        self.is_interrupted = self._has_violation = False
         self.connect_task = self.loop.create_task(self.open_socket(self))
         self.server_key = b""
         self.opener = DataConnections(self, data_limit)
@@ -225,12 +232,18 @@ class ClientConnection(ControlConnection):
         """A proxy may limit a host's tunnels, and data connections would then lock out other sessions."""
         return super().compute_connection_count(body_bytes) if self._tunnel_time is None else 1
 
+    def _fail(self, error: Exception) -> None:
+        self._has_violation = isinstance(error, InvalidInputError)
+        super()._fail(error)
+
     def handle_close(self, error: FedvaultError) -> None:
         peer, limits, now = self._peer, self.limits, self.loop.time()
         # A server that accepts the handshake and then closes must not reset the backoff.
         if self.is_established and now - self._start_time > limits.max_reconnect_backoff:
             peer.backoff = 0.0
         peer.backoff = min(max(2 * peer.backoff, limits.min_reconnect_backoff), limits.max_reconnect_backoff)
+        is_reachable = self._probe.is_established if self._probe else self.is_established
+        self.is_interrupted = is_reachable and error.code == "unavailable" and not self._has_violation
         peer.connection, peer.is_down, peer.reconnect_time = None, True, now + peer.backoff
         try:
             if error.code == "unauthorized" and self._switch_key(peer):
@@ -243,6 +256,9 @@ class ClientConnection(ControlConnection):
         self.connect_task.cancel()
         self.handshake_ended.set()
         for call in list(self._calls.values()):
+            if body := self.incoming_bodies.get(call.call_id):
+                call.progress.reply_ranges = body.list_ranges()
+                call.progress.record_kept_bytes(body.received_bytes)
             self.fail_call(call, self.create_close_error())
 
     def create_close_error(self) -> FedvaultError:
@@ -256,6 +272,7 @@ class ClientConnection(ControlConnection):
         into: memoryview | None,
         on_sent: Callable[[], object] | None,
         kind: int = frames.REQUEST,
+        progress: CallProgress | None = None,
     ) -> PendingCall:
         if self.is_closed:
             raise self.create_close_error()
@@ -263,18 +280,27 @@ class ClientConnection(ControlConnection):
             raise UnavailableError(f"{self._peer.address}: {self.queued_bytes} bytes are already queued")
         call = PendingCall(loop=self.loop)
         call.connection, call.payload = self, None
+        call.progress = progress = progress or CallProgress()
         call.call_id = call_id = self._last_call_id = self._last_call_id + 1
         reply_view = None if into is None else get_byte_view(into)
         request_view = get_byte_view(body) if len(body) else None
         call.body_bytes = 0 if request_view is None else len(request_view)
         self._calls[call_id] = call
+        if progress.reply_ranges:
+            self.send_frame(frames.RESUME, call_id, frames.encode_ranges(progress.reply_ranges))
         self.send_frame(kind, call_id, payload, call.body_bytes)
         if request_view is not None:
-            self.sender.add_body(OutgoingBody(call_id, request_view, is_accepted=False, on_written=on_sent))
+            self.sender.add_body(
+                OutgoingBody(call_id, request_view, False, on_sent, is_repeated=progress.is_repeated)
+            )
         if reply_view:
-            self.incoming_bodies[call_id] = IncomingBody(call_id, len(reply_view), reply_view)
+            reply_body = self.incoming_bodies[call_id] = IncomingBody(call_id, len(reply_view), reply_view)
+            for item in progress.reply_ranges:
+                reply_body.add_range(item.start, item.stop)
             call.body_bytes += len(reply_view)
         if call.body_bytes:
+            if not self._body_bytes:
+                self._peer.rates.start_period(self._peer, self.loop.time())
             self._body_bytes += call.body_bytes
             if self.is_established:
                 self.opener.open_connections(self._body_bytes)
@@ -290,6 +316,8 @@ class ClientConnection(ControlConnection):
             self.send_frame(frames.CANCEL, call.call_id)
         if call.body_bytes:
             self._body_bytes -= call.body_bytes
+            if not self._body_bytes:
+                self._peer.rates.end_period(self._peer, self.loop.time())
             if body := self.incoming_bodies.pop(call.call_id, None):
                 body.close()
             self.sender.drop_body(call.call_id)
@@ -299,42 +327,46 @@ class ClientConnection(ControlConnection):
         if not call.done():
             call.set_exception(error)
 
-    def _count_delivered_bytes(self) -> int:
-        return self._peer.received_body_bytes + self._peer.sent_body_bytes
+    def start_timer(self, call: PendingCall) -> None:
+        if not call.done() and call.progress.deadline < math.inf:
+            call.timer = self.loop.call_at(
+                call.progress.deadline, self._check_deadline, call, self.received_bytes
+            )
 
-    def set_deadline(
-        self, call: PendingCall, deadline: float, timeout: float, min_byte_rate: float = math.inf
-    ) -> None:
-        if not call.done():
-            arguments = call, timeout, min_byte_rate, self._count_delivered_bytes(), self.received_bytes
-            call.timer = self.loop.call_at(deadline, self._check_deadline, *arguments)
-
-    def _check_deadline(
-        self,
-        call: PendingCall,
-        timeout: float,
-        min_byte_rate: float,
-        previous_bytes: int,
-        previous_message_bytes: int,
-    ) -> None:
+    def _have_bodies_advanced(self, progress: CallProgress) -> bool:
         """Only the bodies in progress at the first deadline extend it, so a server cannot starve one call."""
-        if min_byte_rate < math.inf:
-            for connection in (self, *self.data_connections.values()):
-                connection.read_below_watermark()
-            delivered_bytes = self._count_delivered_bytes()
-            call.end_bytes = min(call.end_bytes, delivered_bytes + self._body_bytes)
-            if previous_bytes + min_byte_rate * timeout <= delivered_bytes <= call.end_bytes:
-                self.set_deadline(call, self.loop.time() + timeout, timeout, min_byte_rate)
-                return
-        if self.is_receiving_message:
-            # The reply is the current message, or follows it.
-            limit_bytes = self.received_bytes + self.parser.missing_bytes + MAX_MESSAGE_BYTES
-            call.end_message_bytes = min(call.end_message_bytes, limit_bytes)
-            min_bytes = previous_message_bytes + call.min_message_rate * timeout
-            if min_bytes <= self.received_bytes <= call.end_message_bytes:
-                self.set_deadline(call, self.loop.time() + timeout, timeout, min_byte_rate)
-                return
-        self.fail_call(call, create_timeout_error(self._peer.address, timeout))
+        peer, now = self._peer, self.loop.time()
+        for connection in (self, *self.data_connections.values()):
+            connection.read_below_watermark()
+        byte_rate = (peer.body_bytes - progress.previous_bytes) / max(progress.timeout, 1e-9)
+        if progress.end_bytes == math.inf:
+            # Later, a server that trickles may be the only peer with a body.
+            min_rate = peer.rates.compute_min_rate(now - 2 * progress.timeout, now)
+            progress.min_byte_rate = min(progress.min_byte_rate, min_rate)
+            progress.end_bytes = peer.body_bytes + self._body_bytes
+        return byte_rate >= progress.min_byte_rate and peer.body_bytes <= progress.end_bytes
+
+    def _has_message_advanced(self, call: PendingCall, previous_bytes: int) -> bool:
+        if not self.is_receiving_message:
+            return False
+        # The reply is the current message, or follows it.
+        limit_bytes = self.received_bytes + self.parser.missing_bytes + MAX_MESSAGE_BYTES
+        call.end_message_bytes = min(call.end_message_bytes, limit_bytes)
+        min_bytes = previous_bytes + call.progress.min_message_rate * call.progress.timeout
+        return min_bytes <= self.received_bytes <= call.end_message_bytes
+
+    def _check_deadline(self, call: PendingCall, previous_message_bytes: int) -> None:
+        progress = call.progress
+        if (
+            progress.min_byte_rate < math.inf and self._have_bodies_advanced(progress)
+        ) or self._has_message_advanced(call, previous_message_bytes):
+            progress.deadline, progress.previous_bytes = (
+                self.loop.time() + progress.timeout,
+                self._peer.body_bytes,
+            )
+            self.start_timer(call)
+        else:
+            self.fail_call(call, create_timeout_error(self._peer.address, progress.timeout))
 
     def handle_frame(self, kind: int, call_id: int, payload: bytes, body_length: int) -> None:
         call, self._peer.is_down = self._calls.get(call_id), False
@@ -345,7 +377,11 @@ class ClientConnection(ControlConnection):
                 self._peer.refused_keys.clear()
                 self._handle_reply(call, payload, body_length)
         elif kind == frames.ACCEPT_BODY:
-            self.sender.accept_body(call_id)
+            if call is not None and call_id in self.sender.bodies:
+                ranges = frames.decode_ranges(payload)
+                kept_bytes = sum(item.stop - item.start for item in ranges)
+                call.progress.record_kept_bytes(min(kept_bytes, call.body_bytes))
+                self.sender.accept_body(call_id, ranges)
         elif kind == frames.ACKNOWLEDGE:
             self.handle_acknowledgement(payload)
         elif kind != frames.ERROR:

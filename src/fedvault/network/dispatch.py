@@ -3,17 +3,19 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+from blake3 import blake3
+
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
-from fedvault.formats.encoding import Buffer, decode_typed
+from fedvault.formats.encoding import Buffer, decode_typed, encode
 from fedvault.network import frames
 from fedvault.network.body_sender import OutgoingBody
 from fedvault.network.callbacks import report_exception, run_callback
 from fedvault.network.frames import get_byte_view
-from fedvault.network.incoming_body import IncomingBody
+from fedvault.network.incoming_body import IncomingBody, Parts, count_bytes
 from fedvault.network.limits import BODY_WINDOW_BYTES, DECODED_SIZE_FACTOR, MAX_DATA_CONNECTIONS
 from fedvault.network.quotas import OrganizationUsage
 from fedvault.network.session import ControlConnection
@@ -34,7 +36,8 @@ _QUEUE_ENTRY_BYTES = 64
 class Call:
     """A request or notification. `body` is the very object that `allocate_body` returned, now filled.
 
-    `request_bytes` is an upper bound on the memory of `request`.
+    `request_bytes` is an upper bound on the memory of `request`. The client has the `kept_ranges` of the
+    reply's body, which the connection therefore skips.
     """
 
     peer_key: bytes
@@ -42,6 +45,7 @@ class Call:
     body: memoryview = _EMPTY_BODY
     request_bytes: int = 0
     peer_address: str = ""
+    kept_ranges: list[range] = field(default_factory=list)
 
 
 @dataclass(slots=True)
@@ -83,6 +87,8 @@ class ServerConnection(ControlConnection):
         self._uploads: dict[int, Call] = {}
         self._spooled_bytes = 0
         self._can_join = True
+        # From the latest RESUME.
+        self._resumed_call_id, self._kept_ranges = 0, list[range]()
         self._is_body_timer_set = False
         self._reply_timer: asyncio.TimerHandle | None = None
 
@@ -185,6 +191,9 @@ class ServerConnection(ControlConnection):
             body_length = 0
         elif kind == frames.REQUEST and call_id > self._last_call_id:
             self._last_call_id = call_id
+        elif kind == frames.RESUME:
+            self._resumed_call_id, self._kept_ranges = call_id, frames.decode_ranges(payload)
+            return
         elif kind == frames.CANCEL:
             self._cancel_call(call_id)
             return
@@ -212,6 +221,9 @@ class ServerConnection(ControlConnection):
         call = Call(
             self.peer_key, request, _EMPTY_BODY, DECODED_SIZE_FACTOR * len(payload), self._peer_address
         )
+        if call_id == self._resumed_call_id:
+            call.kept_ranges = self._kept_ranges
+            call.request_bytes += DECODED_SIZE_FACTOR * frames.RANGE.size * len(call.kept_ranges)
         if body_length:
             self._start_upload(call_id, call, body_length)
         else:
@@ -240,9 +252,11 @@ class ServerConnection(ControlConnection):
             self._fail_call(call_id, error)
             return
         if hasattr(result, "__await__"):
-            self._start_task(call_id, call, result, self._send_reply, _discard_result)
+            self._start_task(
+                call_id, call, result, partial(self._send_reply, call.kept_ranges), _discard_result
+            )
         elif result is not None or call_id > 0:
-            self._send_reply(call_id, result)
+            self._send_reply(call.kept_ranges, call_id, result)
 
     def _start_task(
         self,
@@ -301,7 +315,7 @@ class ServerConnection(ControlConnection):
         else:
             discard_result(task.result())
 
-    def _send_reply(self, call_id: int, result: object) -> None:
+    def _send_reply(self, kept_ranges: list[range], call_id: int, result: object) -> None:
         if call_id < 0 or self.parser.is_stopped:
             _discard_result(result)
             return
@@ -321,7 +335,11 @@ class ServerConnection(ControlConnection):
             if not body:
                 run_callback(reply.on_sent)
                 return
-            self.sender.add_body(OutgoingBody(call_id, body, is_accepted=True, on_released=reply.on_sent))
+            self.sender.add_body(
+                OutgoingBody(
+                    call_id, body, is_accepted=True, on_released=reply.on_sent, kept_ranges=kept_ranges
+                )
+            )
             if self._reply_timer is None:
                 self._check_reply_age(set())
 
@@ -340,7 +358,36 @@ class ServerConnection(ControlConnection):
             self._cancel_call(call_id)
             self.send_frame(frames.ERROR, call_id, frames.encode_error(reported_error))
 
+    def _compute_body_id(self, call: Call, length: int) -> bytes:
+        return blake3(encode((self.peer_key, self._server.identify_body(call.request), length))).digest()
+
+    def _take_kept_parts(self, call: Call, length: int) -> Parts:
+        """Return what another session has received. The client may see its end long before this server."""
+        interrupted = self._server.interrupted_bodies
+        others = [
+            (other_call, body)
+            for other in self.usage.connections
+            if other is not self and other.peer_key == self.peer_key
+            for call_id, other_call in other._uploads.items()
+            if (body := other.incoming_bodies[call_id]).buffer is not None and body.length == length
+        ]
+        if not others and self.usage.organization not in interrupted.byte_counts:
+            return []
+        body_id = self._compute_body_id(call, length)
+        parts = interrupted.take_parts(body_id)
+        for other_call, body in reversed(others):
+            if (
+                body.received_bytes > count_bytes(parts)
+                and self._compute_body_id(other_call, length) == body_id
+            ):
+                parts = body.copy_parts()
+        return parts
+
     def _cancel_calls(self) -> None:
+        for call_id, call in self._uploads.items():
+            if (body := self.incoming_bodies[call_id]).buffer is not None and body.received_bytes:
+                body_id = self._compute_body_id(call, len(body.buffer))
+                self._server.interrupted_bodies.put_parts(self.usage.organization, body_id, body.copy_parts())
         for call_id in (*self._tasks, *self.incoming_bodies, *self.sender.bodies):
             self._cancel_call(call_id)
 
@@ -387,6 +434,11 @@ class ServerConnection(ControlConnection):
                 raise AssertionError(f"allocate_body returned {len(view)} bytes, expected {body.length}")
             spool = body.spool or b""
             view[: len(spool)] = spool
+            kept_ranges = []
+            for start, part in self._take_kept_parts(call, len(view)):
+                view[start : start + len(part)] = part
+                body.add_range(start, start + len(part))
+                kept_ranges.append(range(start, start + len(part)))
         except Exception as error:
             self._fail_call(call_id, error)
             self._abandon_buffer(call, buffer)
@@ -394,7 +446,7 @@ class ServerConnection(ControlConnection):
         self._spooled_bytes -= len(spool)
         call.body, body.buffer, body.spool = buffer, view, None
         self.send_acknowledgements()
-        self.send_frame(frames.ACCEPT_BODY, call_id)
+        self.send_frame(frames.ACCEPT_BODY, call_id, frames.encode_ranges(kept_ranges))
         if not self._is_body_timer_set:
             self._check_body_rate(None, 0)
         self.handle_session_body_progress(body, 0)

@@ -4,11 +4,13 @@ A frame is a header (kind u8, call_id u64, payload_length u32, body_length u64; 
 
     kind          sender  payload
     REQUEST       client  the message; body_length bytes of DATA follow
+    RESUME        client  RANGE entries: what the client has of the reply's body; the REQUEST follows
     NOTIFICATION  client  the message; it has no reply
     CANCEL        client  none
     REPLY         server  the message; body_length bytes of DATA follow
     ERROR         server  [code, message]; call_id 0 refuses the whole connection
-    ACCEPT_BODY   server  none; the request's body no longer counts against BODY_WINDOW_BYTES
+    ACCEPT_BODY   server  RANGE entries: what the server has of the request's body, from an earlier session;
+                          the body no longer counts against BODY_WINDOW_BYTES
     DATA          either  a piece of the call's body; body_length is its offset
     PING          either  none; see liveness.py
     ECHO          client  none; the connection itself sends a REPLY with the server's monotonic time (CLOCK)
@@ -21,14 +23,18 @@ or REPLY, and may arrive twice. Call ids increase within a session. Frames of an
 """
 
 import struct
+from collections.abc import Iterable
 from typing import Protocol
 
 from fedvault.errors import FedvaultError, InvalidInputError, create_error
 from fedvault.formats.encoding import Buffer, decode_typed, encode
 from fedvault.network.incoming_body import IncomingBody
-from fedvault.network.limits import MAX_ERROR_CHARACTERS, MAX_MESSAGE_BYTES
+from fedvault.network.limits import MAX_ERROR_CHARACTERS, MAX_KEPT_RANGES, MAX_MESSAGE_BYTES
 
 REQUEST, NOTIFICATION, CANCEL, REPLY, ERROR, ACCEPT_BODY, DATA, PING, ECHO, JOIN, ACKNOWLEDGE = range(1, 12)
+RESUME = 12
+# The start and the end. A sender ignores the ranges that are out of order.
+RANGE = struct.Struct("<QQ")
 PIECE_COUNT = struct.Struct("<QQ")
 # Nanoseconds.
 CLOCK = struct.Struct("<q")
@@ -56,6 +62,16 @@ def encode_error(error: FedvaultError) -> bytes:
 def decode_error(payload: bytes) -> FedvaultError:
     code, message = decode_typed(payload, tuple[str, str])
     return create_error(code, message[:MAX_ERROR_CHARACTERS])
+
+
+def encode_ranges(ranges: Iterable[range]) -> bytes:
+    return b"".join(RANGE.pack(item.start, item.stop) for item in ranges)
+
+
+def decode_ranges(payload: bytes) -> list[range]:
+    if len(payload) % RANGE.size or len(payload) > MAX_KEPT_RANGES * RANGE.size:
+        raise InvalidInputError(f"a list of ranges has {len(payload)} bytes")
+    return [range(*item) for item in RANGE.iter_unpack(payload)]
 
 
 def get_byte_view(buffer: Buffer) -> memoryview:

@@ -2,9 +2,17 @@
 
 from bisect import bisect_left, bisect_right
 from dataclasses import dataclass, field
+from typing import TypeAlias
 
 from fedvault.errors import InvalidInputError
-from fedvault.network.limits import MAX_DATA_CONNECTIONS, MIN_PIECE_BYTES
+from fedvault.network.limits import MAX_DATA_CONNECTIONS, MAX_KEPT_RANGES, MIN_PIECE_BYTES
+
+# Bytes of a body, each with its offset.
+Parts: TypeAlias = list[tuple[int, bytes]]
+
+
+def count_bytes(parts: Parts) -> int:
+    return sum(len(part) for _, part in parts)
 
 
 @dataclass(slots=True, eq=False)
@@ -22,6 +30,15 @@ class IncomingBody:
     received_bytes: int = 0
     # The start and end of each received range, in ascending order. No two ranges touch.
     _bounds: list[int] = field(default_factory=list)
+
+    def list_ranges(self) -> list[range]:
+        """Return the first MAX_KEPT_RANGES received ranges."""
+        bounds = self._bounds[: 2 * MAX_KEPT_RANGES]
+        return list(map(range, bounds[::2], bounds[1::2]))
+
+    def copy_parts(self) -> Parts:
+        assert self.buffer is not None
+        return [(item.start, bytes(self.buffer[item.start : item.stop])) for item in self.list_ranges()]
 
     def check_piece(self, end: int) -> None:
         """Raise InvalidInputError unless a piece that ends at offset `end` may start."""

@@ -12,6 +12,8 @@ BODY_WINDOW_BYTES = 2 << 20
 MAX_DATA_CONNECTIONS = 16
 # Only the end of a body or of the window makes a piece shorter. This bounds a receiver's table of ranges.
 MIN_PIECE_BYTES = 32 << 10
+# Of one body: the received ranges that a later session need not send again.
+MAX_KEPT_RANGES = 128
 # One frame acknowledges the pieces of this many seconds. The piece that completes a body does not wait.
 ACKNOWLEDGEMENT_DELAY = 0.25
 
@@ -77,7 +79,11 @@ class Limits:
 
     # The oldest request body of a connection must advance by min_body_bytes in every body_timeout.
     body_timeout: float = 15.0
-    min_body_bytes: int = 256 << 10
+    # A client's uploads to many servers can share one slow link.
+    min_body_bytes: int = 16 << 10
+    # A server keeps the parts of a request body after its session has ended: this long, and this much in all.
+    interrupted_body_timeout: float = 300.0
+    max_interrupted_bytes: int = 64 << 20
     # An unsent reply body keeps a shard or a model slice in memory after its round. A connection is closed
     # if one has waited for one to two times this long.
     reply_timeout: float = 900.0

@@ -14,6 +14,7 @@ from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, Re
 from fedvault.formats.encoding import Buffer, decode_typed
 from fedvault.formats.signatures import SigningKey
 from fedvault.network import frames
+from fedvault.network.call_progress import CallProgress, PeerRates
 from fedvault.network.client_connection import (
     ANY_SERVER_KEY,
     ClientConnection,
@@ -44,6 +45,19 @@ class EndpointLike(Protocol):
     def public_key(self) -> bytes: ...
 
 
+async def _acquire_call_slot(
+    connection: ClientConnection, endpoint: EndpointLike, progress: CallProgress
+) -> None:
+    if not connection.call_slots.locked() or progress.deadline == math.inf:
+        await connection.call_slots.acquire()
+        return
+    try:
+        async with asyncio.timeout_at(progress.deadline):
+            await connection.call_slots.acquire()
+    except TimeoutError:
+        raise create_timeout_error(endpoint.address, progress.timeout) from None
+
+
 class ConnectionPool:
     """Connections of the identity `key`. It may be created anywhere, and then belongs to one event loop.
 
@@ -66,7 +80,7 @@ class ConnectionPool:
         self._resolver = resolver or Resolver(limits=limits)
         # The least recently used peer is first.
         self._peers: OrderedDict[tuple[str, bytes], Peer] = OrderedDict()
-        self._turns = TurnQueue()
+        self._turns, self._rates = TurnQueue(), PeerRates()
         self._data_limit = DataConnectionLimit()
         self._is_closed = False
 
@@ -95,7 +109,7 @@ class ConnectionPool:
         peer = self._peers.get(identity)
         if peer is None:
             self._evict_idle_peers(max(0, len(self._peers) + 1 - self._limits.max_endpoints))
-            peer = self._peers[identity] = Peer(*identity, self._key)
+            peer = self._peers[identity] = Peer(*identity, self._key, rates=self._rates)
         self._peers.move_to_end(identity)
         return peer
 
@@ -158,6 +172,7 @@ class ConnectionPool:
         max_reply_bytes: int = MAX_MESSAGE_BYTES,
         on_sent: Callable[[], object] | None = None,
         server_name: str = "",
+        is_idempotent: bool = False,
     ) -> T: ...
 
     @overload
@@ -175,6 +190,7 @@ class ConnectionPool:
         max_reply_bytes: int = MAX_MESSAGE_BYTES,
         on_sent: Callable[[], object] | None = None,
         server_name: str = "",
+        is_idempotent: bool = False,
     ) -> Any: ...
 
     async def call(
@@ -191,17 +207,23 @@ class ConnectionPool:
         max_reply_bytes: int = MAX_MESSAGE_BYTES,
         on_sent: Callable[[], object] | None = None,
         server_name: str = "",
+        is_idempotent: bool = False,
     ) -> Any:
         """Send `request` and `body`, and return the reply, whose body must exactly fill `into`.
 
         Once the call has ended or its task's `cancel` has been called, `body` and `into` are not touched
         again. Raise the handler's FedvaultError, or UnavailableError for a transport failure, a malformed
-        reply or (with code `timeout`) after `timeout` seconds. A call is repeated only if it has no `body`
-        and the server refuses the key while another is untried.
+        reply or (with code `timeout`) after `timeout` seconds. A call without a `body` is repeated if the
+        server refuses the key while another is untried.
+
+        A call that has a `body` or `into`, or `is_idempotent`, is repeated after a lost connection, and its
+        body's missing bytes alone are sent. It fails if two sessions in a row end before any body of
+        the server has advanced, or if the server cannot be reached.
 
         The `timeout` starts again if the server's bodies, which share one queue, have advanced at
-        `min_byte_rate` during it. They also delay a reply without a body. It also starts again if a message
-        of the server is incomplete, and the connection has received `min_message_rate` bytes per second.
+        `min_byte_rate` during it, or at a lower rate that is usual among the pool's peers. They also delay a
+        reply without a body. It also starts again if a message of the server is incomplete, and the
+        connection has received `min_message_rate` bytes per second.
 
         A reply above `max_reply_bytes`, without its body, is not decoded, and raises IntegrityError.
 
@@ -211,13 +233,13 @@ class ConnectionPool:
         if server_name:
             self.get_peer(endpoint).server_name = server_name
         payload = frames.encode_message(request)
-        deadline = None if timeout is None else asyncio.get_running_loop().time() + timeout
-        first_refusal = None
+        progress = CallProgress(min_byte_rate=min_byte_rate, min_message_rate=min_message_rate)
+        if timeout is not None:
+            progress.timeout, progress.deadline = timeout, asyncio.get_running_loop().time() + timeout
+        is_idempotent, first_refusal = is_idempotent or into is not None or len(body) > 0, None
         while True:
             try:
-                reply = await self._send_call(
-                    endpoint, payload, body, into, timeout, deadline, min_byte_rate, min_message_rate, on_sent
-                )
+                reply = await self._send_call(endpoint, payload, body, into, progress, on_sent, is_idempotent)
                 break
             except KeyRefusedError as error:
                 if len(body):
@@ -241,33 +263,33 @@ class ConnectionPool:
         payload: bytes,
         body: Buffer,
         into: memoryview | None,
-        timeout: float | None,
-        deadline: float | None,
-        min_byte_rate: float,
-        min_message_rate: float,
+        progress: CallProgress,
         on_sent: Callable[[], object] | None,
+        is_idempotent: bool,
     ) -> bytes:
-        connection = self._get_connection(self.get_peer(endpoint))
-        if connection.call_slots.locked():
+        peer = self.get_peer(endpoint)
+        progress.previous_bytes = start_bytes = peer.body_bytes
+        while True:
+            connection, call = self._get_connection(peer), None
+            await _acquire_call_slot(connection, endpoint, progress)
             try:
-                async with asyncio.timeout_at(deadline):
-                    await connection.call_slots.acquire()
-            except TimeoutError:
-                raise create_timeout_error(endpoint.address, timeout) from None
-        else:
-            await connection.call_slots.acquire()
-        call = None
-        try:
-            call = connection.start_call(payload, body, into, on_sent)
-            if deadline is not None:
-                call.min_message_rate = min_message_rate
-                connection.set_deadline(call, deadline, timeout or 0.0, min_byte_rate)
-            return await call
-        finally:
-            # A failed future references this frame through its traceback. The cycle would keep the caller's
-            # buffers alive until the next garbage collection.
-            call = None
-            connection.call_slots.release()
+                call = connection.start_call(payload, body, into, on_sent, progress=progress)
+                connection.start_timer(call)
+                return await call
+            except UnavailableError as error:
+                is_stuck = progress.is_repeated and peer.body_bytes == start_bytes
+                if is_stuck or not (
+                    is_idempotent and connection.is_interrupted and error.code == "unavailable"
+                ):
+                    raise
+            finally:
+                # A failed future references this frame through its traceback. The cycle would keep the
+                # caller's buffers alive until the next garbage collection.
+                call = None
+                connection.call_slots.release()
+            progress.is_repeated, start_bytes, on_sent = True, peer.body_bytes, None
+            await asyncio.sleep(self._limits.min_reconnect_backoff)
+            peer = self.get_peer(endpoint)
 
     def notify(self, endpoint: EndpointLike, message: object) -> None:
         """Queue a one-way `message`, or its encoding if it is `bytes`. Notifications keep their order.
@@ -343,8 +365,9 @@ class ConnectionPool:
         connection = peer.connection if peer else None
         if connection is None or not connection.is_established:
             raise UnavailableError(f"{endpoint.address}: no established connection")
-        call = connection.start_call(b"", b"", None, None, frames.ECHO)
-        connection.set_deadline(call, connection.loop.time() + timeout, timeout)
+        progress = CallProgress(timeout, connection.loop.time() + timeout)
+        call = connection.start_call(b"", b"", None, None, frames.ECHO, progress)
+        connection.start_timer(call)
         send_time = time.monotonic()
         connection.flush()
         payload = await call

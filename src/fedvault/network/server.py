@@ -14,6 +14,7 @@ from fedvault.formats.config import Identity
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.connection_groups import ConnectionGroups, get_source
 from fedvault.network.dispatch import Call, Reply, ServerConnection
+from fedvault.network.interrupted_bodies import InterruptedBodies
 from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
 from fedvault.network.quotas import OrganizationUsage
 from fedvault.network.resolver import Resolver
@@ -64,6 +65,10 @@ class Server:
     bytes for a request's body, or raises FedvaultError. The peer chooses `length`, so it must be checked.
     Each buffer is then passed to exactly one of `handler` and
     `on_body_abandoned(peer_key, request, buffer)`, and the server never touches it again.
+
+    A client repeats a call with a body after a lost connection, and only the missing bytes are transferred.
+    So a key's requests with an equal `identify_body(request)` must have equal bodies, and a handler must
+    answer a repeated request with the same body.
     """
 
     def __init__(
@@ -76,6 +81,7 @@ class Server:
         explain_refusal: Callable[[bytes], str] = lambda peer_key: UNSPECIFIED_REFUSAL_CAUSE,
         allocate_body: Callable[[bytes, Any, int], memoryview | Awaitable[memoryview]] | None = None,
         on_body_abandoned: Callable[[bytes, Any, memoryview], object] | None = None,
+        identify_body: Callable[[Any], object] = lambda request: request,
         limits: Limits = DEFAULT_LIMITS,
         versions: tuple[bytes, ...] = PROTOCOL_VERSIONS,
         resolver: Resolver | None = None,
@@ -97,6 +103,7 @@ class Server:
         )
         self.on_body_abandoned = on_body_abandoned
         self.limits = fit_to_descriptor_limit(limits)
+        self.identify_body, self.interrupted_bodies = identify_body, InterruptedBodies(limits)
         self.context = TlsContext(key, is_server=True, versions=versions)
         self.turns = TurnQueue()
         self.tasks: set[asyncio.Future[Any]] = set()
@@ -189,6 +196,7 @@ class Server:
         for connection in (*self._handshaking, *self._reconnecting, *self._refused, *self._admitted):
             connection.flush()
             connection.close(UnavailableError("the server is closing"))
+        self.interrupted_bodies.discard_bodies()
         if self.tasks:
             await asyncio.wait(self.tasks)
 

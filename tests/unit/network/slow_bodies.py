@@ -22,12 +22,14 @@ BODY_BYTES = 1_200_000
 TIMEOUT = compute_transfer_timeout(BODY_BYTES)
 
 
-async def send_replies(pool, byte_rate, max_bytes, select_call):
+async def send_replies(pool, byte_rate, max_bytes, select_call, holder=HOLDER):
     """Each second, deliver `byte_rate` bytes of the body that `select_call` selects from the call ids."""
-    peer = pool.get_peer(HOLDER)
+    peer = pool.get_peer(holder)
     while peer.received_body_bytes < max_bytes:
         await asyncio.sleep(1)
         connection = peer.connection
+        if not connection.incoming_bodies:
+            return
         body = connection.incoming_bodies[select_call(connection.incoming_bodies)]
         if not (start := body.received_bytes):
             connection.handle_frame(frames.REPLY, body.call_id, encode(b""), body.length)
@@ -35,10 +37,13 @@ async def send_replies(pool, byte_rate, max_bytes, select_call):
         connection.handle_session_body_progress(body, length)
 
 
-def run_reads(byte_rate, read_count=1, max_bytes=math.inf, select_call=min, create_reader=AttemptReader):
+def run_reads(
+    byte_rate, read_count=1, max_bytes=math.inf, select_call=min, create_reader=AttemptReader, other_rates=()
+):
     """Return the time at which each read has timed out, or None after its success.
 
-    With a `select_call` other than `min`, further reads follow without end.
+    With a `select_call` other than `min`, further reads follow without end. Other holders send one body each
+    at `other_rates`.
     """
 
     async def run():
@@ -46,9 +51,9 @@ def run_reads(byte_rate, read_count=1, max_bytes=math.inf, select_call=min, crea
         reader = create_reader(Transfers(pool), b"")
         reader.wrap_request = lambda *_: Echo()
 
-        async def read_shard():
+        async def read_shard(holder=HOLDER):
             with suppress(UnavailableError):
-                await reader.request_shard(Source(0, HOLDER), SimpleNamespace(), BODY_BYTES)
+                await reader.request_shard(Source(0, holder), SimpleNamespace(), BODY_BYTES)
                 return None
             return read_loop_time()
 
@@ -57,6 +62,9 @@ def run_reads(byte_rate, read_count=1, max_bytes=math.inf, select_call=min, crea
                 await read_shard()
 
         reads = [read_shard() for _ in range(read_count)]
+        for index, rate in enumerate(other_rates):
+            holder = Endpoint(f"holder-{index}.example:1", SERVER_KEY.public_key)
+            reads += [read_shard(holder), send_replies(pool, rate, BODY_BYTES, min, holder)]
         async with start_tasks(
             *reads, read_forever(), send_replies(pool, byte_rate, max_bytes, select_call)
         ) as tasks:

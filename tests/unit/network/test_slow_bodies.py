@@ -30,7 +30,17 @@ def test_reads_from_a_slow_holder_finish_long_after_their_timeout(create_reader)
 
 @pytest.mark.parametrize("byte_rate", [0, 1, MIN_HOLDER_BYTES_PER_SECOND - 500])
 def test_holder_below_the_minimum_rate_gets_no_extension(byte_rate):
-    assert run_reads(byte_rate, 2, max_bytes=100 * byte_rate) == [TIMEOUT] * 2
+    assert run_reads(byte_rate, 2, max_bytes=100 * byte_rate, other_rates=[BODY_BYTES] * 9) == [TIMEOUT] * 2
+
+
+def test_holder_that_trickles_gets_no_extension_as_the_only_peer():
+    assert run_reads(100) == [TIMEOUT]
+
+
+@pytest.mark.parametrize(("byte_rate", "other_rates"), [(4500, []), (1000, [1500] * 5 + [BODY_BYTES] * 4)])
+def test_read_from_a_holder_below_the_minimum_rate_finishes_if_most_are_as_slow(byte_rate, other_rates):
+    """A failed attempt would count towards the update's exclusion."""
+    assert run_reads(byte_rate, max_bytes=BODY_BYTES, other_rates=other_rates) == [None]
 
 
 def test_holder_that_stops_sending_gets_one_extension():

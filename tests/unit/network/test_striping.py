@@ -229,7 +229,8 @@ async def test_data_connections_end_with_their_session(side):
         await wait_until(lambda: service.held_count)
         (remote,) = server.sessions.values()
         (control if side == "client" else remote).close(UnavailableError("lost"))
-        await expect_error(call, "unavailable")
+        # The pool would repeat the call in a new session.
+        call.cancel()
         await wait_until(lambda: server.connection_count == 0)
         assert (service.held_count, control.opener.connections, server.sessions) == (0, [], {})
 
