@@ -9,7 +9,7 @@ from fedvault.formats import requests, storage_requests
 from fedvault.formats.aggregator_requests import ReadRetainedStripe, RoundReport
 from fedvault.formats.model_requests import GetModelTable
 from fedvault.formats.signatures import SigningKey
-from fedvault.remote.node_probes import compute_challenge_digest
+from fedvault.remote.node_probes import create_challenge_hasher
 from fedvault.shards.geometry import Geometry
 from tests.cluster.access_support import get_error_code
 from tests.cluster.harness import TIMEOUT, wait_until
@@ -104,7 +104,7 @@ def test_challenge_returns_a_keyed_hash_and_no_ciphertext(ended, key_name):
     # A call without `into` fails if its reply has a body.
     challenge = storage_requests.ChallengeShard(blob, 0, 0, 1, nonce)
     answer = call_node(cluster, (COMPETITOR, key_name), challenge, object, holder.name)
-    assert answer == [table, compute_challenge_digest(nonce, holder.node_id, shard)]
+    assert answer == [table, create_challenge_hasher(nonce, holder.node_id).update(shard).digest()]
 
 
 def test_parity_terms_need_a_whole_group_and_differ_between_challengers(ended):

@@ -18,8 +18,9 @@ from fedvault.formats.statements import MemberSignature, SignedStatement, Statem
 from fedvault.ledger.heads import Head
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.certification import certify_blob, check_authorization
+from fedvault.remote.shard_uploads import upload_shard
 from fedvault.remote.shard_writer import Upload
-from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, compute_transfer_timeout
+from fedvault.runtime.spools import MemorySpool
 from fedvault.runtime.tasks import set_timeout_cause
 
 
@@ -31,12 +32,15 @@ async def send_shard(
     index: int,
     on_sent: Callable[[], None] | None = None,
 ) -> Receipt:
-    request = requests.StoreShard(authorization, index, encoded.shards.table)
-    shard = encoded.shards.read_range(index, 0, encoded.shards.geometry.shard_bytes)
-    timeout, byte_rate = compute_transfer_timeout(len(shard)), MIN_HOLDER_BYTES_PER_SECOND
-    return await pool.call(
-        node.endpoint, request, Receipt, body=shard, on_sent=on_sent, timeout=timeout, min_byte_rate=byte_rate
-    )
+    shards = encoded.shards
+
+    async def read_range(start: int, end: int) -> memoryview:
+        if isinstance(shards.spool, MemorySpool):
+            return shards.read_range(index, start, end)
+        return await asyncio.to_thread(shards.read_range, index, start, end)
+
+    request = requests.StoreShard(authorization, index, shards.table)
+    return await upload_shard(pool, node.endpoint, request, read_range, on_sent)
 
 
 class SignedUpdate:

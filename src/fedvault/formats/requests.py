@@ -454,6 +454,9 @@ class StoreShard(Struct, frozen=True, tag="store_shard"):
 
     `authorization` names the blob, and `table` is its hash table. A repeated request succeeds.
     Without a body, it gets a new receipt if the node has an intact file of the shard.
+
+    A shard above MAX_SHARD_BODY_BYTES is never the body. Unless the node has it, the reply is its first
+    missing stripe, and the chunks follow in StoreShardPiece requests.
     """
 
     authorization: SignedStatement
@@ -474,12 +477,14 @@ class ListShards(Struct, frozen=True, tag="list_shards"):
 class ShardListing(Struct, frozen=True):
     """With `is_full`, the node has no shard of the blob, and lacks the capacity for one.
 
-    `epoch_proof` ends the request's `epoch`, if the node knows a later one.
+    `epoch_proof` ends the request's `epoch`, if the node knows a later one. The node has a part of each
+    shard in `partial_indexes`, from an interrupted upload.
     """
 
     indexes: Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_SHARD_COUNT)]
     is_full: bool = False
     epoch_proof: EpochProof | None = None
+    partial_indexes: Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_SHARD_COUNT)] = ()
 
 
 class ReadShard(Struct, frozen=True, tag="read_shard"):

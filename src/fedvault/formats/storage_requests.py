@@ -14,6 +14,8 @@ from fedvault.formats.round_ids import RoundScoped
 # A report only counts further damaged shards, and their node then counts as missing all of its shards.
 MAX_LISTED_SHARDS = 20_000
 MAX_PARITY_GROUPS = 512
+# The most chunk bytes of one request or reply. A node holds no larger part of a shard in memory for it.
+MAX_SHARD_BODY_BYTES = 16 * 2**20
 
 
 class StoreRepairedShard(Struct, frozen=True, tag="store_repaired_shard"):
@@ -21,12 +23,31 @@ class StoreRepairedShard(Struct, frozen=True, tag="store_repaired_shard"):
 
     From a repairer to a new holder, with the shard as body. Reply: Receipt of `claim`, once durable.
 
-    The new holder first waits until it has `min_height`, and checks that the move is due.
+    The new holder first waits until it has `min_height`, and checks that the move is due. A large shard
+    is sent in pieces, as for StoreShard.
     """
 
     claim: ReceiptClaim
     table: bytes
     min_height: Unsigned = 0
+
+
+class StoreShardPiece(Struct, frozen=True, tag="store_shard_piece"):
+    """A request to keep chunks of a large shard, whose upload the sender's organization has opened.
+
+    The body has the chunks from `first_stripe` on. Reply: Receipt of `claim` once the whole shard is durable,
+    and until then None.
+    """
+
+    claim: ReceiptClaim
+    first_stripe: Unsigned
+
+
+def get_upload_claim(request: StoreShard | StoreRepairedShard) -> ReceiptClaim:
+    """Return what the receipt for `request` states."""
+    if isinstance(request, StoreRepairedShard):
+        return request.claim
+    return ReceiptClaim(request.authorization.statement.blob, request.shard_index, 0)
 
 
 class DamageReport(Struct, frozen=True):
@@ -42,11 +63,14 @@ class DamageReport(Struct, frozen=True):
 class RebuildShard(Struct, frozen=True, tag="rebuild_shard"):
     """A request to rebuild a damaged shard.
 
-    From the holder of a damaged shard to a repairer. Reply: the hash table; the body has that shard.
+    From the holder of a damaged shard to a repairer. Reply: the hash table; the body has that shard's chunks
+    of `stripe_count` stripes, by default of all.
     """
 
     blob: Blob
     report: DamageReport
+    first_stripe: Unsigned = 0
+    stripe_count: Unsigned | None = None
 
 
 class ReadForRebuild(Struct, frozen=True, tag="read_for_rebuild"):
@@ -169,6 +193,7 @@ StorageRequest: TypeAlias = (
     GetStatus
     | GetEpochProof
     | StoreShard
+    | StoreShardPiece
     | ListShards
     | ReadShard
     | ExpectModel

@@ -80,6 +80,13 @@ class ControlConnection(Connection):
             self._acknowledgement_timer.cancel()
         self.close_data_connections()
 
+    def _fail(self, error: Exception) -> None:
+        # A reset ends the data connections too, whose last bytes may wait below their watermarks.
+        if isinstance(error, OSError | UnavailableError):
+            for connection in list(self.data_connections.values()):
+                connection.read_below_watermark()
+        super()._fail(error)
+
     def close_data_connections(self) -> None:
         for connection in list(self.data_connections.values()):
             connection.close(UnavailableError("the session has ended"))

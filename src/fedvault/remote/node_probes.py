@@ -8,7 +8,7 @@ from blake3 import blake3
 
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.config import Config, StorageNode
-from fedvault.formats.encoding import Buffer, encode
+from fedvault.formats.encoding import encode
 from fedvault.formats.requests import GetStatus, Status
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import ChallengeAnswer, ChallengeShard
@@ -22,6 +22,8 @@ PROBES_PER_LOSS_PERIOD = 20
 MIN_PROBE_INTERVAL_SECONDS = 0.5
 MAX_PROBE_INTERVAL_SECONDS = 60.0
 PROBE_TIMEOUT_SECONDS = 10.0
+# A correct node reads or syncs a shard at least this fast.
+MIN_DISK_BYTES_PER_SECOND = 10**7
 
 
 def compute_probe_interval(config: Config) -> float:
@@ -29,9 +31,9 @@ def compute_probe_interval(config: Config) -> float:
     return min(max(interval, MIN_PROBE_INTERVAL_SECONDS), MAX_PROBE_INTERVAL_SECONDS)
 
 
-def compute_challenge_digest(nonce: bytes, node_id: int, chunks: Buffer) -> bytes:
+def create_challenge_hasher(nonce: bytes, node_id: int) -> blake3:
     """The key includes the answering `node_id`, so a node cannot pass on another node's answer."""
-    return blake3(chunks, key=blake3(encode((nonce, node_id))).digest()).digest()
+    return blake3(key=blake3(encode((nonce, node_id))).digest())
 
 
 async def send_challenge(
@@ -41,8 +43,11 @@ async def send_challenge(
     chunk = (
         memoryview(bytearray(Geometry(request.blob.header).chunk_bytes)) if request.includes_chunk else None
     )
+    disk_seconds = (
+        request.stripe_count * Geometry(request.blob.header).chunk_bytes // MIN_DISK_BYTES_PER_SECOND
+    )
     answer = await pool.call(
-        node.endpoint, request, ChallengeAnswer, into=chunk, timeout=PROBE_TIMEOUT_SECONDS
+        node.endpoint, request, ChallengeAnswer, into=chunk, timeout=PROBE_TIMEOUT_SECONDS + disk_seconds
     )
     table = verify_table(consortium_id, request.blob, answer.table)
     if chunk is not None:

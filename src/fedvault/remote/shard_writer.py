@@ -98,7 +98,7 @@ class Upload:
     _renewal_seconds: float = 0.0
     # The owners of discarded receipts. Their nodes rank last, since each could invalidate its receipt too.
     _avoided_members: set[str] = field(default_factory=set)
-    # After `resume`: by node id, the shard indexes that each node that answered has, unless it is full.
+    # After `resume`: by node id, the shards that each node that answered has or has begun, unless it is full.
     _stored_indexes: dict[int, set[int]] | None = None
 
     def _check_receipt(self, config: Config, shard_index: int, receipt: Receipt) -> None:
@@ -122,7 +122,7 @@ class Upload:
         A node takes only a few uncertified shards of a member. So nothing more may be sent, and this raises
         UnavailableError, while the nodes that answer cannot hold the whole blob.
         """
-        header, full_nodes = self.blob.header, set[int]()
+        header, full_nodes, partial_indexes = self.blob.header, set[int](), dict[int, set[int]]()
 
         def count_slots(node_ids: Iterable[int]) -> int:
             holders = list_holders(self.receipts.values())
@@ -136,8 +136,11 @@ class Upload:
             self.blob,
             lambda indexes: count_slots(indexes.keys() - full_nodes) == header.code.shard_count,
             full_nodes,
+            partial_indexes,
         )
-        self._stored_indexes = {key: item for key, item in stored.items() if key not in full_nodes}
+        self._stored_indexes = {
+            key: item | partial_indexes[key] for key, item in stored.items() if key not in full_nodes
+        }
         for shard_index, receipt in list(self.receipts.items()):
             if shard_index not in stored.get(receipt.node_id, {shard_index}):
                 del self.receipts[shard_index]
@@ -196,6 +199,7 @@ class Upload:
             return (
                 config.node_owners[node_id].name in self._avoided_members,
                 node_id not in stored,
+                not stored.get(node_id),
                 health.is_suspect(endpoint, now),
                 node_id not in candidates,
                 node_id in candidates and health.is_slow(endpoint, now),

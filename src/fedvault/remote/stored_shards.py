@@ -55,10 +55,12 @@ async def find_stored_shards(
     blob: Blob,
     is_sufficient: Callable[[dict[int, set[int]]], bool],
     full_nodes: set[int] | None = None,
+    partial_indexes: dict[int, set[int]] | None = None,
 ) -> dict[int, set[int]]:
     """Return, by node id, the shard indexes of `blob` on each of `nodes` that answers.
 
-    The id of each node that lacks the capacity for a shard is added to `full_nodes`.
+    The id of each node that lacks the capacity for a shard is added to `full_nodes`. The shards of which a
+    node has a part are added to `partial_indexes`.
     """
     indexes: dict[int, set[int]] = {}
 
@@ -66,6 +68,8 @@ async def find_stored_shards(
         with suppress(FedvaultError):
             listing = await list_shards(pool, node, blob)
             indexes[node.node_id] = set(listing.indexes)
+            if partial_indexes is not None:
+                partial_indexes[node.node_id] = set(listing.partial_indexes)
             if listing.is_full and full_nodes is not None:
                 full_nodes.add(node.node_id)
 

@@ -53,6 +53,11 @@ class Geometry:
             for index in range(count)
         ]
 
+    def split_shard(self, stripes: range, max_bytes: int) -> list[range]:
+        """Return consecutive ranges of `stripes` whose chunks of one shard fit `max_bytes`, or one stripe."""
+        step = max(1, max_bytes // self.chunk_bytes)
+        return [stripes[start : start + step] for start in range(0, len(stripes), step)]
+
     def locate_plaintext(self, stripe: int) -> tuple[range, ...]:
         """Return the payload offsets of the consecutive parts of the stripe's plaintext."""
         if isinstance(self._size, int):

@@ -27,13 +27,13 @@ from tests.unit.network.support import (
     wait_until,
 )
 
-BODY_BYTES = 16_000_000
+BODY_BYTES = 24_000_000
 BODIES = [DATA[index : index + BODY_BYTES] for index in range(2)]
 
 
 @asynccontextmanager
 async def start_relayed_pair(handler, reset_bytes, **options):
-    async with start_pair(handler, **options) as (pool, _, server), ResettingRelay(reset_bytes, 3e7) as relay:
+    async with start_pair(handler, **options) as (pool, _, server), ResettingRelay(reset_bytes, 6e7) as relay:
         yield pool, create_endpoint(await relay.listen(server.address)), server, relay
 
 
@@ -69,7 +69,7 @@ async def test_new_process_continues_only_the_body_of_its_own_key(key):
     received, service = [], Service()
     identities = {CLIENT_KEY.public_key: CLIENT, OTHER_KEY.public_key: Identity("storage", "north", "n-0")}
     options = {"find_identity": identities.get, **service.options}
-    async with start_relayed_pair(record_bodies(received), 15_000_000, **options) as (
+    async with start_relayed_pair(record_bodies(received), 23_000_000, **options) as (
         pool,
         endpoint,
         _,

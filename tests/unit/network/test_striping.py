@@ -231,7 +231,7 @@ async def test_data_connections_end_with_their_session(side):
         (control if side == "client" else remote).close(UnavailableError("lost"))
         # The pool would repeat the call in a new session.
         call.cancel()
-        await wait_until(lambda: server.connection_count == 0)
+        await wait_until(lambda: control.is_closed and server.connection_count == 0)
         assert (service.held_count, control.opener.connections, server.sessions) == (0, [], {})
 
 

@@ -83,7 +83,7 @@ class Holder:
             start_task=asyncio.create_task,
             downloads=Transfers(self.pool, read_clock=read_loop_time),
         )
-        self.pulls = ModelPulls(node, self)
+        self.pulls = ModelPulls(node, self, None)
 
     async def authorize(self, peer, request):
         return self.table

@@ -16,6 +16,7 @@ from fedvault.services.storage.assignments import AssignmentDatabase
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.relocations import Relocator
 from fedvault.services.storage.replica import LedgerReplica
+from fedvault.services.storage.shard_drafts import ShardImage
 from fedvault.transfers.peer_health import PeerHealth
 from tests.support.blocks import list_committed_blocks
 from tests.support.consortium import Consortium, get_key
@@ -156,7 +157,7 @@ def create_lagging_relocator():
         health=PeerHealth(),
     )
     setup.relocator, setup.entry = Relocator(node), get_entry(ledger, 1, "member-00")
-    image = SimpleNamespace(shard_index=2, data=b"", table=SimpleNamespace(hashes=b""))
+    image = ShardImage(SimpleNamespace(hashes=b""), 2, b"", b"")
     setup.relocate = lambda: asyncio.run(setup.relocator.relocate(setup.entry, {2: image}))
     return setup
 

@@ -103,7 +103,7 @@ class Store:
         self.node.database.delete_assignment((image.blob.header.round_id, image.blob.header.member))
         self.repaired_rounds.add(image.blob.header.round_number)
 
-    async def call(self, endpoint, request, reply_type, *, timeout, min_byte_rate=None, body=None, into=None):
+    async def call(self, endpoint, request, reply_type, *, timeout, body=None, into=None, **options):
         if isinstance(request, RebuildShard):
             return await self.rebuild_shard(endpoint, request, timeout, into)
         is_upload = isinstance(request, StoreRepairedShard)

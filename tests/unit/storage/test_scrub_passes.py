@@ -27,6 +27,7 @@ def test_pass_ends_while_shards_arrive_faster_than_the_scrub_reads(tmp_path):
 
     async def read_shard(blob, key, stripes):
         scrubbed.append(blob.header.round_number)
+        return mock.Mock(data=b"")
 
     async def add_shards():
         async with start_tasks(repeat_step(scrubber.scrub_next_shard)):

@@ -54,7 +54,7 @@ def test_upload_limit_of_one_aggregator_fails_no_request_of_another():
             fetch_one=lambda job, read: asyncio.sleep(0, bytes(job.byte_count)), request_poll=lambda: None
         ),
     )
-    pulls = ModelPulls(node, Uploads())
+    pulls = ModelPulls(node, Uploads(), None)
 
     def request_pull(name):
         request = PullModelShard(ModelTable(attested, hashes), 0, MemberSignature(name, bytes(64)))

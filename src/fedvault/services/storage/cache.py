@@ -6,14 +6,15 @@ from typing import Generic, TypeVar
 
 from fedvault.formats.blobs import Blob
 from fedvault.formats.state import State
-from fedvault.services.storage.shard_files import ShardImage, ShardKey
+from fedvault.services.storage.shard_drafts import ShardImage
+from fedvault.services.storage.shard_files import ShardKey
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable
 
 MAX_CACHE_BYTES = 128 * 2**20
 MAX_CACHE_SHARDS = 256
 # The bytes for repeated reads are part of the cache's.
 MAX_REPEATED_READ_BYTES = 64 * 2**20
-MAX_TABLE_BYTES = 4 * 2**20
+MAX_TABLE_BYTES = 16 * 2**20
 # What an entry's key and objects occupy.
 ENTRY_OVERHEAD_BYTES = 2**12
 
@@ -59,7 +60,8 @@ class ShardCache:
 
     def __init__(self) -> None:
         self._shards: dict[tuple[Blob, int], VerifiedShard] = {}
-        # Updates' shards that are being received or written; None if the upload fails. Readers verify them.
+        # Updates' shards that are being received or written; readers verify them. The result is None if the
+        # upload fails, or if the shard is too large for memory.
         self.arriving: dict[tuple[Blob, int], asyncio.Future[ShardImage | None]] = {}
         self.tables = LruCache[tuple[Blob, ShardKey], VerifiedTable](MAX_TABLE_BYTES)
         self.repeated_reads = LruCache[tuple[Blob, int, range], VerifiedShard](MAX_REPEATED_READ_BYTES)

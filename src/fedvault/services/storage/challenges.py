@@ -11,7 +11,6 @@ from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import BlobName, ChallengeShard, LossVote, ReportNode
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.node_probes import (
-    compute_challenge_digest,
     compute_probe_interval,
     probe_node,
     send_challenge,
@@ -43,8 +42,7 @@ async def verify_copy(node: NodeContext, entry: BlobEntry, key: ShardKey) -> boo
     try:
         digest = await send_challenge(node.pool, node.consortium_id, holder, request)
         with suppress(DamagedShardError):
-            shard = await node.read_shard(entry.blob, key, stripes)
-            return digest == compute_challenge_digest(request.nonce, holder.node_id, shard.data)
+            return digest == (await node.compute_challenge_answer(request, key, holder.node_id)).digest
     except FedvaultError:
         return False
     return True

@@ -32,7 +32,6 @@ from fedvault.services.storage.shard_files import (
     UnusableShardError,
     compute_file_size,
 )
-from fedvault.shards.geometry import Geometry
 
 COLLECTION_INTERVAL_SECONDS = 2.0
 RETRY_SECONDS = 15.0
@@ -120,7 +119,7 @@ class Collector:
         if latest is None or latest.key == key:
             return False
         with suppress(UnusableShardError):
-            await self._node.read_shard(entry.blob, latest.key, Geometry(entry.blob.header).stripes)
+            await self._node.verify_file(entry.blob, latest.key)
             return True
         return False
 

@@ -11,11 +11,13 @@ from fedvault.formats.blobs import BlobHeader, Receipt, ReceiptClaim
 from fedvault.formats.config import Endpoint, Identity
 from fedvault.formats.model_requests import PullModelShard, ReadModelShard, count_shard_read_slices
 from fedvault.formats.statements import MemberSignature
+from fedvault.formats.storage_requests import MAX_SHARD_BODY_BYTES
 from fedvault.remote.new_models import EarlyRead, check_early_read, read_body, read_early, start_fetch
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most, wait_for_first
 from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.node import NodeContext
+from fedvault.services.storage.partial_uploads import PartialUpload, PartialUploads
 from fedvault.services.storage.shard_files import ShardKey
 from fedvault.services.storage.uploads import Uploads, get_claim
 from fedvault.shards.geometry import Geometry
@@ -73,15 +75,15 @@ class ModelPulls:
     machine that trickles cannot hold it. A pull that fails leaves its chunks to the next one.
     """
 
-    def __init__(self, node: NodeContext, uploads: Uploads) -> None:
-        self._node, self._uploads = node, uploads
+    def __init__(self, node: NodeContext, uploads: Uploads, partial_uploads: PartialUploads) -> None:
+        self._node, self._uploads, self._partial_uploads = node, uploads, partial_uploads
         self._pulls: dict[ReceiptClaim, _Pull] = {}
         self._round_waiters = ConditionWaiters()
         # By the model's header, the shard index and the slices of a partition's first window.
         self._early_reads: dict[tuple[BlobHeader, int, range], asyncio.Future[EarlyRead | None]] = {}
         # The models of which the read of a whole window was overdue or has lost its connections.
         self._interrupted_headers: set[BlobHeader] = set()
-        # The verified chunks of each failed pull, by slice.
+        # The verified chunks of each failed pull, by slice. Those of a large shard stay in its upload.
         self._retained_chunks: dict[ReceiptClaim, dict[int, bytes]] = {}
 
     def _is_current(self, header: BlobHeader) -> bool:
@@ -183,20 +185,23 @@ class ModelPulls:
         pull: _Pull,
         table: VerifiedTable,
         shard_index: int,
-        shard: memoryview,
+        shard: memoryview | PartialUpload,
         slices: range,
         machines: list[Source],
     ) -> None:
         header = table.blob.header
         chunk_bytes, is_interrupted = Geometry(header).chunk_bytes, asyncio.Event()
 
-        def copy_chunks(indexes: range, data: memoryview) -> None:
-            shard[indexes.start * chunk_bytes : indexes.stop * chunk_bytes] = data
+        async def copy_chunks(indexes: range, data: memoryview) -> None:
+            if isinstance(shard, PartialUpload):
+                await self._partial_uploads.store_chunks(shard, indexes, data)
+            else:
+                shard[indexes.start * chunk_bytes : indexes.stop * chunk_bytes] = data
             pull.verified_slices.update(indexes)
 
         async def read_slices(indexes: range, *, is_split: bool) -> None:
             data = await self._fetch_slices(pull, table, shard_index, indexes, machines, is_split=is_split)
-            copy_chunks(indexes, data)
+            await copy_chunks(indexes, data)
 
         def verify(data: memoryview) -> memoryview:
             return verify_shard(table, shard_index, slices, data).data
@@ -205,7 +210,7 @@ class ModelPulls:
             pending = self._early_reads.pop((header, shard_index, slices), None)
             early = await asyncio.shield(pending) if pending else None
             if early and (data := check_early_read(self._node.downloads, early, verify)):
-                copy_chunks(slices, data)
+                await copy_chunks(slices, data)
             elif header not in self._interrupted_headers:
                 with suppress(UnavailableError):
                     await read_slices(slices, is_split=False)
@@ -223,25 +228,33 @@ class ModelPulls:
         if not pull.verified_slices.issuperset(slices):
             await wait_for_first(read_whole(), read_by_chunk())
 
-    async def _pull_shard(
-        self, pull: _Pull, table: VerifiedTable, claim: ReceiptClaim, shard: memoryview
-    ) -> Receipt:
-        node, shard_index, geometry = self._node, claim.shard_index, Geometry(table.blob.header)
-
+    async def _read_shard(
+        self, pull: _Pull, table: VerifiedTable, shard_index: int, shard: memoryview | PartialUpload
+    ) -> None:
         async def read_partition(slices: range, machines: list[Source]) -> None:
             for window in _split_partition(table.blob.header, slices):
                 await self._read_window(pull, table, shard_index, shard, window, machines)
 
+        genesis, head = self._node.genesis, self._node.replica.for_task(table.blob.header.task)
+        routes = ModelRoutes(genesis, head.config, head.state.absent_aggregators, head.state.overdue_count)
+        reads = (read_partition(*item) for item in routes.list_holder_sources(shard_index).items())
+        await wait_for_first(_finish_reads(reads), pull.fail_when_obsolete())
+
+    async def _pull_shard(
+        self, pull: _Pull, table: VerifiedTable, claim: ReceiptClaim, shard: memoryview | PartialUpload
+    ) -> Receipt:
+        geometry = Geometry(table.blob.header)
+        if isinstance(shard, PartialUpload):
+            pull.verified_slices.update(set(geometry.stripes) - shard.file.missing_stripes)
+            await self._read_shard(pull, table, claim.shard_index, shard)
+            receipt = await self._partial_uploads.get_progress(shard)
+            assert isinstance(receipt, Receipt)
+            return receipt
         try:
             for index, chunk in self._retained_chunks.pop(claim, {}).items():
                 geometry.get_chunk(shard, index)[:] = chunk
                 pull.verified_slices.add(index)
-            head = node.replica.for_task(table.blob.header.task)
-            routes = ModelRoutes(
-                node.genesis, head.config, head.state.absent_aggregators, head.state.overdue_count
-            )
-            reads = (read_partition(*item) for item in routes.list_holder_sources(shard_index).items())
-            await wait_for_first(_finish_reads(reads), pull.fail_when_obsolete())
+            await self._read_shard(pull, table, claim.shard_index, shard)
         except BaseException:
             self._retained_chunks[claim] = {
                 index: bytes(geometry.get_chunk(shard, index)) for index in pull.verified_slices
@@ -250,7 +263,9 @@ class ModelPulls:
             raise
         return await self._uploads.store(shard)
 
-    async def _run_pull(self, claim: ReceiptClaim, table: VerifiedTable, shard: memoryview) -> None:
+    async def _run_pull(
+        self, claim: ReceiptClaim, table: VerifiedTable, shard: memoryview | PartialUpload
+    ) -> None:
         pull = self._pulls[claim]
         try:
             pull.result.set_result(await self._pull_shard(pull, table, claim, shard))
@@ -266,9 +281,14 @@ class ModelPulls:
             if self._uploads.is_stored(claim):
                 return node.sign_receipt(claim)
             # Only an admitted pull is shared, so that no request fails on the limits of another's sender.
-            shard = await self._uploads.admit(peer, request, Geometry(claim.blob.header).shard_bytes)
+            shard: memoryview | PartialUpload | Receipt
+            if (size := Geometry(claim.blob.header).shard_bytes) <= MAX_SHARD_BODY_BYTES:
+                shard = await self._uploads.admit(peer, request, size)
+            elif isinstance(shard := await self._partial_uploads.open_upload(peer, request), Receipt):
+                return shard
             if claim in self._pulls:
-                self._uploads.end_upload(shard)
+                if isinstance(shard, memoryview):
+                    self._uploads.end_upload(shard)
             else:
                 self._pulls[claim] = _Pull(asyncio.get_running_loop().create_future())
                 node.start_task(self._run_pull(claim, table, shard))

@@ -7,6 +7,7 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -16,9 +17,11 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.requests import BlobQuery
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import BlobEntry
+from fedvault.formats.storage_requests import ChallengeAnswer, ChallengeShard
 from fedvault.ledger.node_states import compute_reinstatement_time
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.remote.node_probes import create_challenge_hasher
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.loop import stop_process
@@ -29,13 +32,14 @@ from fedvault.services.storage.follower import LedgerFollower
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.quota import DiskQuota
 from fedvault.services.storage.replica import LedgerReplica
+from fedvault.services.storage.shard_drafts import ShardDraft, ShardImage
 from fedvault.services.storage.shard_files import (
     DamagedShardError,
     ShardFiles,
-    ShardImage,
     ShardKey,
     UnusableShardError,
 )
+from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable
 from fedvault.transfers.link_limit import TrafficClass
 from fedvault.transfers.peer_health import PeerHealth
@@ -45,6 +49,7 @@ T = TypeVar("T")
 QUERY_TIMEOUT_SECONDS = 30.0
 # The idle buffers suffice for six repairs' windows of ten sources, and the replies to other repairers.
 MAX_IDLE_WINDOW_BYTES = 140 * 2**20
+READ_WINDOW_BYTES = 2**23
 
 logger = logging.getLogger(__name__)
 
@@ -168,23 +173,31 @@ class NodeContext:
             self.counters["damaged_shards"] += 1
             self.repair_needed.set()
 
-    async def write_shard(self, image: ShardImage, generation: int) -> VerifiedShard:
-        """Verify and store `image` durably. A cancellation waits for the write to end."""
+    async def run_write(self, write: Callable[[], T]) -> T:
+        """Run `write` in a thread. A cancellation waits for its end, and a failed sync is fatal."""
 
-        def write() -> VerifiedShard:
+        def write_or_stop() -> T:
             try:
-                return self.files.write(image, generation)
+                return write()
             except DurabilityError as error:
                 stop_process(error)
 
-        future = asyncio.get_running_loop().run_in_executor(None, write)
+        future = asyncio.get_running_loop().run_in_executor(None, write_or_stop)
         # Retrieve the exception even if the caller is cancelled.
         future.add_done_callback(asyncio.Future.exception)
         await wait_uninterrupted(future)
-        shard = future.result()
-        key = ShardKey.from_blob(image.blob, image.shard_index, generation)
-        self.replica.set_damaged(get_position(image.blob.header), key, False)
-        self.counters["written_bytes"] += len(image.data)
+        return future.result()
+
+    async def write_shard(self, draft: ShardDraft, generation: int) -> VerifiedShard | None:
+        """Verify and store `draft` durably, and return the shard if it is in memory."""
+        shard, header = None, draft.blob.header
+        if isinstance(draft, ShardImage):
+            shard = await self.run_write(partial(self.files.write, draft, generation))
+        else:
+            await self.run_write(partial(self.files.commit_temporary, draft, generation))
+        key = ShardKey.from_blob(draft.blob, draft.shard_index, generation)
+        self.replica.set_damaged(get_position(header), key, False)
+        self.counters["written_bytes"] += Geometry(header).shard_bytes
         return shard
 
     async def _read_file(self, blob: Blob, key: ShardKey, read: Callable[[], T]) -> T:
@@ -204,6 +217,31 @@ class NodeContext:
         return await self._read_file(
             table.blob, key, lambda: self.files.read_chunks(table, key, stripes, buffers)
         )
+
+    async def read_windows(self, blob: Blob, key: ShardKey, stripes: range) -> AsyncIterator[VerifiedShard]:
+        """Like `read_shard`, in at least one window of bounded size."""
+        windows = Geometry(blob.header).split_shard(stripes, READ_WINDOW_BYTES) or [stripes]
+        yield (shard := await self.read_shard(blob, key, windows[0]))
+        for window in windows[1:-1]:
+            yield await self.read_chunks(shard.table, key, window)
+        if len(windows) > 1:
+            yield await self.read_shard(blob, key, windows[-1])
+
+    async def verify_file(self, blob: Blob, key: ShardKey) -> None:
+        """Raise UnusableShardError unless the whole file is intact."""
+        async for _ in self.read_windows(blob, key, Geometry(blob.header).stripes):
+            pass
+
+    async def compute_challenge_answer(
+        self, request: ChallengeShard, key: ShardKey, node_id: int
+    ) -> ChallengeAnswer:
+        """Return the answer that `node_id` owes to `request`, from the file `key`."""
+        hasher, table = create_challenge_hasher(request.nonce, node_id), b""
+        stripes = range(request.first_stripe, request.first_stripe + request.stripe_count)
+        async for shard in self.read_windows(request.blob, key, stripes):
+            table = shard.table.hashes
+            hasher.update(shard.data)
+        return ChallengeAnswer(table, hasher.digest())
 
     async def read_unverified_shard(self, blob: Blob, key: ShardKey, stripes: range) -> memoryview:
         """Like `read_shard`, but only a missing or truncated file is detected."""

@@ -9,7 +9,7 @@ from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Identity
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.storage_requests import (
-    ChallengeAnswer,
+    MAX_SHARD_BODY_BYTES,
     ChallengeParity,
     ChallengeShard,
     DamageReport,
@@ -17,7 +17,6 @@ from fedvault.formats.storage_requests import (
 )
 from fedvault.network.server import Reply
 from fedvault.network.turns import run_outside_turns
-from fedvault.remote.node_probes import compute_challenge_digest
 from fedvault.services.read_limits import ReadLimiter
 from fedvault.services.reply_slots import acquire_reply_slot
 from fedvault.services.storage.access import STATE_WAIT_SECONDS, AuditorApprovals, authorize_read
@@ -47,6 +46,14 @@ def _get_stripes(blob: Blob, first_stripe: int, stripe_count: int) -> range:
     stripes = range(first_stripe, first_stripe + stripe_count)
     if not Geometry(blob.header).is_valid_range(stripes):
         raise InvalidInputError(f"{describe_blob(blob.header)} has no stripes={stripes}")
+    return stripes
+
+
+def get_body_stripes(blob: Blob, first_stripe: int, stripe_count: int) -> range:
+    """Return the stripes of a reply's body; raise InvalidInputError if they are too many."""
+    stripes = _get_stripes(blob, first_stripe, stripe_count)
+    if stripe_count > 1 and (size := stripe_count * Geometry(blob.header).chunk_bytes) > MAX_SHARD_BODY_BYTES:
+        raise InvalidInputError(f"the chunks have {size} bytes, expected at most {MAX_SHARD_BODY_BYTES}")
     return stripes
 
 
@@ -158,7 +165,7 @@ class Reads:
         self, peer: Identity, request: ReadShard, report: DamageReport | None = None
     ) -> Reply:
         node, blob, geometry = self._node, request.blob, Geometry(request.blob.header)
-        stripes = _get_stripes(blob, request.first_stripe, request.stripe_count)
+        stripes = get_body_stripes(blob, request.first_stripe, request.stripe_count)
         await self._authorize(peer, blob, report)
         start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
         arrival = node.cache.arriving.get((blob, request.shard_index)) if peer.role == "aggregator" else None
@@ -205,10 +212,10 @@ class Reads:
         if assignment and assignment.key == key and assignment.is_damaged:
             raise DamagedShardError(f"{key.file_name} is damaged")
         async with acquire_reply_slot(self._disk_slots[peer.organization, peer.role]) as release:
-            shard = await node.read_shard(blob, key, stripes)
-        digest = compute_challenge_digest(request.nonce, node.node_id, shard.data)
-        chunk = shard.data[: Geometry(blob.header).chunk_bytes] if request.includes_chunk else b""
-        return Reply(ChallengeAnswer(shard.table.hashes, digest), chunk, release)
+            answer, chunk = await node.compute_challenge_answer(request, key, node.node_id), None
+            if request.includes_chunk:
+                chunk = await node.read_shard(blob, key, stripes[:1])
+        return Reply(answer, chunk.data if chunk else b"", release)
 
     async def answer_parity_challenge(self, peer: Identity, request: ChallengeParity) -> ParityTerms:
         node, blob, geometry = self._node, request.blob, Geometry(request.blob.header)

@@ -4,8 +4,9 @@ import asyncio
 import itertools
 import math
 import time
-from collections.abc import Callable, Collection
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Collection, Iterable
+from contextlib import asynccontextmanager, suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -14,22 +15,45 @@ from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.state import BlobEntry
-from fedvault.formats.storage_requests import DamageReport, ReadForRebuild
+from fedvault.formats.storage_requests import MAX_SHARD_BODY_BYTES, DamageReport, ReadForRebuild
 from fedvault.remote.shard_reader import BlobSource, ShardReader, list_spare_sources
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.buffers import HUGE_PAGE_BYTES
 from fedvault.services.storage.assignments import Assignment, get_position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.pacer import HANDSHAKE_COST_BYTES
-from fedvault.services.storage.shard_files import BLOCK_BYTES, ShardImage
+from fedvault.services.storage.shard_drafts import ShardDraft, ShardImage
+from fedvault.services.storage.shard_files import BLOCK_BYTES
 from fedvault.shards.codec import rebuild_stripes, try_rebuild_stripes
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import verify_table
+from fedvault.shards.hashes import VerifiedTable, verify_shard, verify_table
 from fedvault.transfers.peer_health import FAILED_REPAIR_SECONDS, FAILURE_COST
 from fedvault.transfers.scheduler import Source
 
 # The size of one read from one source. With its alignment to blocks, a read fits one huge page there.
 MAX_READ_BYTES = HUGE_PAGE_BYTES - 2 * BLOCK_BYTES
+
+
+async def write_chunks(node: NodeContext, draft: ShardDraft, stripes: range, data: memoryview) -> None:
+    """Raise ShardHashError unless `data` has the chunks of `stripes`, or the error of a failed write."""
+    await asyncio.to_thread(
+        lambda: node.files.write_chunks(draft, verify_shard(draft.table, draft.shard_index, stripes, data))
+    )
+
+
+async def discard_drafts(drafts: Iterable[ShardDraft]) -> None:
+    for draft in drafts:
+        if not isinstance(draft, ShardImage):
+            await asyncio.to_thread(draft.discard)
+
+
+@asynccontextmanager
+async def discard_on_failure(drafts: Iterable[ShardDraft]) -> AsyncIterator[None]:
+    try:
+        yield
+    except FedvaultError:
+        await discard_drafts(drafts)
+        raise
 
 
 class _SourceReader(ShardReader):
@@ -104,17 +128,35 @@ class Rebuilder:
         source_count = sum(member not in failing for member in self._list_source_members(entry).values())
         return source_count < entry.blob.header.code.data_shards
 
-    async def _download_shard(self, blob: Blob, shard_index: int, holder: Endpoint) -> ShardImage:
+    async def _download_shard(self, blob: Blob, shard_index: int, holder: Endpoint) -> ShardDraft:
         """Return a verified copy of the shard on `holder`; raise FedvaultError."""
         node, geometry = self._node, Geometry(blob.header)
-        timeout = compute_transfer_timeout(geometry.shard_bytes)
-        await node.pacer.wait_for_budget("repair", geometry.shard_bytes)
-        table = await node.pool.call(holder, ReadShard(blob, shard_index, 0, 0, True), bytes, timeout=timeout)
-        image = node.files.create_image(verify_table(node.consortium_id, blob, table), shard_index)
-        request = ReadShard(blob, shard_index, 0, geometry.stripe_count, True)
-        await node.pool.call(holder, request, bytes, into=image.data, timeout=timeout)
-        await asyncio.to_thread(image.verify_data)
-        return image
+        call = partial(
+            node.pool.call,
+            holder,
+            timeout=compute_transfer_timeout(min(geometry.shard_bytes, MAX_SHARD_BODY_BYTES)),
+        )
+        table = verify_table(
+            node.consortium_id,
+            blob,
+            await call(ReadShard(blob, shard_index, 0, 0, True), bytes, is_idempotent=True),
+        )
+        draft = await asyncio.to_thread(node.files.create_draft, table, shard_index)
+        async with discard_on_failure([draft]):
+            for stripes in geometry.split_shard(geometry.stripes, MAX_SHARD_BODY_BYTES):
+                await node.pacer.wait_for_budget("repair", size := len(stripes) * geometry.chunk_bytes)
+                data = node.window_buffers.allocate(size)
+                await call(ReadShard(blob, shard_index, stripes.start, len(stripes), True), bytes, into=data)
+                await write_chunks(node, draft, stripes, data)
+        return draft
+
+    async def _create_draft(
+        self, table: VerifiedTable, shard_index: int, stripes: range | None
+    ) -> ShardDraft:
+        if stripes is None:
+            return await asyncio.to_thread(self._node.files.create_draft, table, shard_index)
+        data = self._node.window_buffers.allocate(len(stripes) * Geometry(table.blob.header).chunk_bytes)
+        return ShardImage(table, shard_index, data, data, stripes.start)
 
     def _create_source(self, assignment: Assignment) -> BlobSource:
         nodes = self._node.replica.config.nodes
@@ -124,34 +166,51 @@ class Rebuilder:
         spares = list_spare_sources(self._node.replica.config, assignment.entry)
         return BlobSource(assignment.entry.blob, holders, assignment.shard_index, spare_sources=spares)
 
+    async def _rebuild_window(
+        self, reader: _SourceReader, source: BlobSource, stripes: range, drafts: Collection[ShardDraft]
+    ) -> None:
+        table, size = await reader.read_table(source), len(stripes) * Geometry(source.blob.header).chunk_bytes
+        outputs = {draft.shard_index: self._node.window_buffers.allocate(size) for draft in drafts}
+        # Rebuilt chunks are compared with the table, so sources are hashed only to find the one at fault.
+        if not reader.is_source_wrong:
+            shards = await reader.read_unverified_stripes(source, stripes)
+            reader.is_source_wrong = not await asyncio.to_thread(
+                try_rebuild_stripes, table, stripes, shards, outputs
+            )
+        if reader.is_source_wrong:
+            await asyncio.to_thread(rebuild_stripes, await reader.read_stripes(source, stripes), outputs)
+        for draft in drafts:
+            await write_chunks(self._node, draft, stripes, outputs[draft.shard_index])
+
     async def _rebuild_shards(
-        self, entry: BlobEntry, source: BlobSource, indexes: Collection[int], report: DamageReport | None
-    ) -> dict[int, ShardImage]:
-        node, geometry = self._node, Geometry(source.blob.header)
-        reader = _SourceReader(node, entry, report)
+        self,
+        entry: BlobEntry,
+        source: BlobSource,
+        indexes: Collection[int],
+        report: DamageReport | None,
+        stripes: range | None,
+    ) -> dict[int, ShardDraft]:
+        geometry, reader = Geometry(source.blob.header), _SourceReader(self._node, entry, report)
         reader.priority = next(self._priorities)
-        table = await reader.read_table(source)
-        images = {index: node.files.create_image(table, index) for index in indexes}
-        for stripes in geometry.split_stripes(geometry.stripes, MAX_READ_BYTES * geometry.data_shards):
-            start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
-            outputs = {index: image.data[start:end] for index, image in images.items()}
-            # Rebuilt chunks are compared with the table, so sources are hashed only to find the one at fault.
-            if not reader.is_source_wrong:
-                reader.is_source_wrong = not await asyncio.to_thread(
-                    try_rebuild_stripes,
-                    table,
-                    stripes,
-                    await reader.read_unverified_stripes(source, stripes),
-                    outputs,
-                )
-            if reader.is_source_wrong:
-                await asyncio.to_thread(rebuild_stripes, await reader.read_stripes(source, stripes), outputs)
-        return images
+        table, drafts = await reader.read_table(source), dict[int, ShardDraft]()
+        async with discard_on_failure(drafts.values()):
+            for index in indexes:
+                drafts[index] = await self._create_draft(table, index, stripes)
+            rebuilt = geometry.stripes if stripes is None else stripes
+            for window in geometry.split_stripes(rebuilt, MAX_READ_BYTES * geometry.data_shards):
+                await self._rebuild_window(reader, source, window, drafts.values())
+        return drafts
 
     async def obtain_shards(
-        self, assignment: Assignment, indexes: Collection[int], report: DamageReport | None = None
-    ) -> dict[int, ShardImage]:
+        self,
+        assignment: Assignment,
+        indexes: Collection[int],
+        report: DamageReport | None = None,
+        stripes: range | None = None,
+    ) -> dict[int, ShardDraft]:
         """Copy the shards at `indexes` from draining holders, or else rebuild them all in one pass.
+
+        With a `report`, `stripes` selects a part of them, which is then in memory. The caller discards them.
 
         Raise InvalidBlobError if the blob's encoding contradicts its root, or another FedvaultError.
         """
@@ -171,9 +230,10 @@ class Rebuilder:
                     health.record_failure(holder.endpoint, self._read_clock())
             if len(images) == len(indexes):
                 return images
+            await discard_drafts(images.values())
         source, start_time = self._create_source(assignment), self._read_clock()
         try:
-            return await self._rebuild_shards(entry, source, indexes, report)
+            return await self._rebuild_shards(entry, source, indexes, report, stripes)
         except FedvaultError:
             now = self._read_clock()
             for index, member in self._list_source_members(entry).items():

@@ -2,33 +2,35 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 
-from fedvault.errors import FedvaultError
+from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.blobs import Receipt
 from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import MAX_RECORD_MOVES, Move, Relocation, RelocationRecord
 from fedvault.formats.state import BlobEntry
-from fedvault.formats.storage_requests import StoreRepairedShard
+from fedvault.formats.storage_requests import MAX_SHARD_BODY_BYTES, StoreRepairedShard
 from fedvault.ledger import repair
 from fedvault.ledger.authorization import check_receipt
 from fedvault.ledger.placement import count_by_owner, rank_nodes
 from fedvault.ledger.repairers import list_former_readers
-from fedvault.remote.transfers import compute_transfer_timeout
+from fedvault.remote.shard_uploads import upload_shard
 from fedvault.runtime.tasks import gather_all, run_with_timeout
 from fedvault.services.storage.assignments import Position, get_position
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.shard_files import ShardImage
+from fedvault.services.storage.shard_drafts import ShardDraft, ShardImage
+from fedvault.shards.geometry import Geometry
 from fedvault.transfers.peer_health import FAILED_REPAIR_SECONDS
 
 # Repair waits while this many relocations await their commit.
 MAX_PENDING_RELOCATIONS = 256
 MAX_PLACEMENT_ATTEMPTS = 8
 REPLICA_UPDATE_TIMEOUT_SECONDS = 5.0
-# The part of an upload's duration above this counts as wasted.
+# The part of an upload's duration above this, for each MAX_SHARD_BODY_BYTES, counts as wasted.
 EXPECTED_UPLOAD_SECONDS = 2.0
 # All nodes submit at multiples of these intervals of Unix time, so that their records share a few blocks.
 COMMIT_INTERVAL_SECONDS = 1.0
@@ -134,14 +136,24 @@ class Relocator:
         failing = self._list_failing_members()
         return bool(failing) and not self._select_targets(entry, (), (), failing)
 
-    async def _send_shard(self, entry: BlobEntry, image: ShardImage, node_id: int) -> Receipt | None:
+    async def _send_shard(self, entry: BlobEntry, image: ShardDraft, node_id: int) -> Receipt | None:
         node = self._node
         claim = repair.create_move_claim(node.replica.config, entry, image.shard_index)
         endpoint = node.replica.config.nodes[node_id].endpoint
         request = StoreRepairedShard(claim, image.table.hashes, node.replica.header.height)
-        timeout = compute_transfer_timeout(len(image.data))
+
+        async def read_range(start: int, end: int) -> memoryview:
+            if isinstance(image, ShardImage):
+                return image.read_range(start, end)
+            await node.pacer.wait_for_budget("repair", end - start)
+            try:
+                return await asyncio.to_thread(image.read_range, start, end)
+            except OSError as error:
+                raise UnavailableError(f"cannot read {image.path}: {error.strerror}") from None
+
         try:
-            reply = await node.pool.call(endpoint, request, Receipt, body=image.data, timeout=timeout)
+            # A node that receives slowly would delay the repairs of other blobs.
+            reply = await upload_shard(node.pool, endpoint, request, read_range, min_byte_rate=math.inf)
             receipt = Receipt(node_id, reply.signature)
             check_receipt(node.consortium_id, node.replica.config, claim, receipt)
         except FedvaultError as error:
@@ -174,10 +186,12 @@ class Relocator:
         assignment = self._node.database.find_assignment(get_position(entry.blob.header))
         return assignment is None or assignment.entry != entry
 
-    async def relocate(self, entry: BlobEntry, images: Mapping[int, ShardImage]) -> int:
+    async def relocate(self, entry: BlobEntry, images: Mapping[int, ShardDraft]) -> int:
         """Store `images` on new holders, queue the relocation, and return the number of shards placed."""
         moves: list[Move] = []
         failed_nodes: list[int] = []
+        size_factor = max(1, Geometry(entry.blob.header).shard_bytes / MAX_SHARD_BODY_BYTES)
+        expected_seconds = EXPECTED_UPLOAD_SECONDS * size_factor
         wasted_seconds: defaultdict[str, float] = defaultdict(lambda: FAILED_REPAIR_SECONDS)
 
         async def send_shard(index: int, node_id: int) -> Receipt | None:
@@ -185,12 +199,14 @@ class Relocator:
             receipt = await self._send_shard(entry, images[index], node_id)
             now = self._read_clock()
             seconds = now - start_time
-            self._node.health.add_penalty("slow_upload", member, seconds - EXPECTED_UPLOAD_SECONDS, now)
+            self._node.health.add_penalty("slow_upload", member, seconds - expected_seconds, now)
             if receipt is None:
                 wasted_seconds[member] += seconds
             return receipt
 
-        await self._node.pacer.wait_for_budget("repair", sum(len(image.data) for image in images.values()))
+        # A large shard is paced piece by piece.
+        byte_count = sum(len(image.data) for image in images.values() if isinstance(image, ShardImage))
+        await self._node.pacer.wait_for_budget("repair", byte_count)
         for _ in range(MAX_PLACEMENT_ATTEMPTS):
             plan = self.plan_moves(entry, failed_nodes, moves)
             targets = [(index, node_id) for index, node_id in plan.items() if index in images]

@@ -13,7 +13,7 @@ from fedvault.formats.state import BlobEntry
 from fedvault.services.storage.assignments import NEVER, Assignment, Position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.node_states import NodeStateTracker
-from fedvault.services.storage.rebuilder import Rebuilder
+from fedvault.services.storage.rebuilder import Rebuilder, discard_drafts
 from fedvault.services.storage.relocations import MAX_PENDING_RELOCATIONS, Relocator
 from fedvault.services.storage.repairer_election import RepairerElection
 from fedvault.services.storage.restoration import Restorer
@@ -139,9 +139,13 @@ class RepairJobs:
             images = await self.rebuilder.obtain_shards(assignment, movable + in_place)
         else:
             images = {assignment.shard_index: await self.restorer.obtain_own_shard(assignment)}
-        for index in in_place:
-            await node.write_shard(images.pop(index), assignment.key.generation)
-        placed_count = await self.relocator.relocate(entry, images) if images else 0
+        drafts = list(images.values())
+        try:
+            for index in in_place:
+                await node.write_shard(images.pop(index), assignment.key.generation)
+            placed_count = await self.relocator.relocate(entry, images) if images else 0
+        finally:
+            await discard_drafts(drafts)
         if restored_count := placed_count + len(in_place):
             self.reset_backoff()
             self._failure_times.pop(assignment.position, None)

@@ -5,12 +5,17 @@ Nobody can check a report of damage, so it must not entitle the reporter to the 
 
 import asyncio
 import time
-from collections import OrderedDict, defaultdict
+from collections import OrderedDict, defaultdict, deque
 
 from fedvault.errors import FedvaultError, IntegrityError, RefusedError, UnavailableError
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Tag
-from fedvault.formats.storage_requests import DamageReport, GetRebuildFailure, RebuildShard
+from fedvault.formats.storage_requests import (
+    MAX_SHARD_BODY_BYTES,
+    DamageReport,
+    GetRebuildFailure,
+    RebuildShard,
+)
 from fedvault.ledger.repairers import is_former_reader, select_repairers
 from fedvault.network.server import Reply
 from fedvault.network.turns import run_outside_turns
@@ -19,11 +24,12 @@ from fedvault.services.reply_slots import acquire_reply_slot
 from fedvault.services.storage.access import authorize_rebuild
 from fedvault.services.storage.assignments import Assignment, Position, get_position
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.rebuilder import Rebuilder
-from fedvault.services.storage.shard_files import ShardImage
+from fedvault.services.storage.reads import get_body_stripes
+from fedvault.services.storage.rebuilder import Rebuilder, discard_drafts, write_chunks
+from fedvault.services.storage.shard_drafts import ShardDraft, ShardImage
 from fedvault.shards.errors import InvalidBlobError, ShardHashError, describe_blob
 from fedvault.shards.geometry import Geometry
-from fedvault.shards.hashes import verify_shard, verify_table
+from fedvault.shards.hashes import verify_table
 
 # A request's timeout allows this long for the repairer's reads, unless their pacing needs longer.
 MAX_REBUILD_SECONDS = 40.0
@@ -45,35 +51,51 @@ class Restorer:
         # By blob and shard index, oldest first: the time of the latest rebuild for a peer, if it has failed.
         self._failure_times: OrderedDict[tuple[Position, int], float] = OrderedDict()
 
-    async def _request_shard(self, assignment: Assignment, repairer_id: int) -> ShardImage:
+    async def _request_chunks(
+        self, assignment: Assignment, repairer_id: int, stripes: range
+    ) -> tuple[bytes, memoryview]:
+        """Return the unverified hash table and chunks."""
         node, blob, shard_index = self._node, assignment.entry.blob, assignment.shard_index
         config, geometry = node.replica.config, Geometry(blob.header)
         signature = node.key.sign(Tag.DAMAGE, node.consortium_id, (blob, shard_index, repairer_id))
-        request = RebuildShard(blob, DamageReport(shard_index, signature))
-        rebuild_seconds = min(MAX_REBUILD_SECONDS, blob.header.length / MIN_TRANSFER_BYTES_PER_SECOND)
-        rebuild_seconds = max(
-            rebuild_seconds, node.pacer.compute_peer_timeout("restoration", blob.header.length)
+        request = RebuildShard(blob, DamageReport(shard_index, signature), stripes.start, len(stripes))
+        size, source_bytes = (
+            len(stripes) * geometry.chunk_bytes,
+            blob.header.length * len(stripes) // geometry.stripe_count,
         )
-        timeout = compute_transfer_timeout(geometry.shard_bytes) + rebuild_seconds
+        rebuild_seconds = min(MAX_REBUILD_SECONDS, source_bytes / MIN_TRANSFER_BYTES_PER_SECOND)
+        rebuild_seconds = max(rebuild_seconds, node.pacer.compute_peer_timeout("restoration", source_bytes))
+        timeout = compute_transfer_timeout(size) + rebuild_seconds
         endpoint, member = config.nodes[repairer_id].endpoint, config.node_owners[repairer_id].name
-        data, start_time = node.files.buffers.allocate(geometry.shard_bytes), time.monotonic()
+        data, start_time = node.files.buffers.allocate(size), time.monotonic()
         # A request in progress counts with its whole timeout, so concurrent repairs ask other members.
         self._waited_seconds[member] += timeout
         try:
-            hashes = await node.pool.call(endpoint, request, bytes, into=data, timeout=timeout)
+            return await node.pool.call(endpoint, request, bytes, into=data, timeout=timeout), data
         finally:
             self._waited_seconds[member] += time.monotonic() - start_time - timeout
-        try:
-            table = verify_table(node.consortium_id, blob, hashes)
-            shard = await asyncio.to_thread(verify_shard, table, shard_index, geometry.stripes, data)
-        except ShardHashError as error:
-            raise UnavailableError(f"a node of {member!r} rebuilt wrong bytes: {error}") from None
-        image = node.files.create_image(table, shard_index)
-        image.data[:] = shard.data
-        return image
 
-    async def obtain_own_shard(self, assignment: Assignment) -> ShardImage:
-        """Return the verified shard of `assignment`, from the first repairer that can rebuild it.
+    async def _request_shard(
+        self, assignment: Assignment, repairer_id: int, windows: deque[range], drafts: list[ShardDraft]
+    ) -> None:
+        """Move the chunks of `windows` to the one entry of `drafts`, which the first reply creates."""
+        node = self._node
+        while windows:
+            hashes, data = await self._request_chunks(assignment, repairer_id, windows[0])
+            try:
+                if not drafts:
+                    table = verify_table(node.consortium_id, assignment.entry.blob, hashes)
+                    drafts.append(
+                        await asyncio.to_thread(node.files.create_draft, table, assignment.shard_index)
+                    )
+                await write_chunks(node, drafts[0], windows[0], data)
+            except ShardHashError as error:
+                member = node.replica.config.node_owners[repairer_id].name
+                raise UnavailableError(f"a node of {member!r} rebuilt wrong bytes: {error}") from None
+            windows.popleft()
+
+    async def obtain_own_shard(self, assignment: Assignment) -> ShardDraft:
+        """Return the verified shard of `assignment`, which each repairer continues where the last has failed.
 
         Raise InvalidBlobError if all repairers, of at least two members, find the encoding invalid, and
         otherwise UnavailableError.
@@ -92,18 +114,21 @@ class Restorer:
         )
         description = describe_blob(header)
         errors: list[FedvaultError] = []
+        geometry, drafts = Geometry(header), list[ShardDraft]()
+        windows = deque(geometry.split_shard(geometry.stripes, MAX_SHARD_BODY_BYTES))
         for repairer_id in repairers:
             # Each blob that nobody can rebuild would otherwise cost the timeout of that connection.
             if errors and is_down(repairer_id):
                 errors.insert(0, UnavailableError(f"{config.nodes[repairer_id].name} is down"))
                 continue
             try:
-                image = await self._request_shard(assignment, repairer_id)
+                await self._request_shard(assignment, repairer_id, windows, drafts)
             except FedvaultError as error:
                 errors.append(error)
             else:
                 self.possibly_invalid.discard(assignment.position)
-                return image
+                return drafts[0]
+        await discard_drafts(drafts)
         if any(isinstance(error, IntegrityError) for error in errors):
             self.possibly_invalid.add(assignment.position)
         members = {config.node_owners[node_id].name for node_id in repairers}
@@ -123,10 +148,12 @@ class Restorer:
         self._discard_old_failures()
         return (get_position(request.blob.header), request.shard_index) in self._failure_times
 
-    async def _rebuild_shard(self, assignment: Assignment, report: DamageReport) -> ShardImage:
+    async def _rebuild_shard(
+        self, assignment: Assignment, report: DamageReport, stripes: range
+    ) -> ShardImage:
         key, images = (assignment.position, report.shard_index), None
         try:
-            images = await self._rebuilder.obtain_shards(assignment, [report.shard_index], report)
+            images = await self._rebuilder.obtain_shards(assignment, [report.shard_index], report, stripes)
         except InvalidBlobError:
             raise
         except IntegrityError as error:
@@ -138,12 +165,16 @@ class Restorer:
             if images is None:
                 self._failure_times[key] = time.monotonic()
             self._discard_old_failures()
-        return images[report.shard_index]
+        image = images[report.shard_index]
+        assert isinstance(image, ShardImage)
+        return image
 
     async def answer_request(self, peer: Identity, request: RebuildShard) -> Reply:
         node = self._node
         assignment = await authorize_rebuild(node, peer, request)
+        stripe_count = Geometry(request.blob.header).stripe_count
+        stripes = get_body_stripes(request.blob, request.first_stripe, request.stripe_count or stripe_count)
         async with acquire_reply_slot(self._member_locks[peer.organization]) as release:
-            image = await run_outside_turns(self._rebuild_shard(assignment, request.report))
-        node.counters["shards_rebuilt_for_peers"] += 1
+            image = await run_outside_turns(self._rebuild_shard(assignment, request.report, stripes))
+        node.counters["shards_rebuilt_for_peers"] += stripes.stop == stripe_count
         return Reply(image.table.hashes, image.data, release)

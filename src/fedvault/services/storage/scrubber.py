@@ -26,7 +26,6 @@ SCRUB_PERIOD_SECONDS = 13 * 86_400
 # A small store is scrubbed sooner, at a rate that costs nothing.
 MIN_SCRUB_BYTES_PER_SECOND = 65_536
 MIN_SCRUB_INTERVAL_SECONDS = 2.0
-SCRUB_WINDOW_BYTES = 2**23
 MIN_INVENTORY_INTERVAL_SECONDS = 20.0
 MAX_INVENTORY_TIME_FRACTION = 0.002
 MAX_FOREIGN_SCRUB_TIME_FRACTION = 0.1
@@ -77,13 +76,9 @@ class Scrubber:
     async def _verify_shard(self, assignment: Assignment) -> bool:
         """Return whether the shard's file is intact. A failure queues it for repair."""
         node, blob = self._node, assignment.entry.blob
-        geometry = Geometry(blob.header)
-        step = max(1, SCRUB_WINDOW_BYTES // geometry.chunk_bytes)
         try:
-            for first_stripe in geometry.stripes[::step]:
-                stripes = geometry.stripes[first_stripe : first_stripe + step]
-                await node.pacer.wait_for_budget("maintenance", len(stripes) * geometry.chunk_bytes)
-                await node.read_shard(blob, assignment.key, stripes)
+            async for shard in node.read_windows(blob, assignment.key, Geometry(blob.header).stripes):
+                await node.pacer.wait_for_budget("maintenance", len(shard.data))
         except UnusableShardError:
             return False
         # An operator may have restored the file, or a read error may have been transient.

@@ -26,11 +26,13 @@ from fedvault.services.storage.model_duties import ModelDuties
 from fedvault.services.storage.model_pulls import ModelPulls
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.own_state import OwnStateController
+from fedvault.services.storage.partial_uploads import PartialUploads
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.relay import Relay
 from fedvault.services.storage.repairer import Repairer
 from fedvault.services.storage.scrubber import Scrubber
 from fedvault.services.storage.uploads import Uploads
+from fedvault.shards.geometry import Geometry
 
 READY_WAIT_SECONDS = 1.0
 REPORT_WAIT_SECONDS = 5.0
@@ -55,12 +57,22 @@ async def _raise_error(error: Exception) -> None:
     raise error
 
 
+def _identify_body(request: object) -> object:
+    """A restarted client's statement can have other bytes for the same shard."""
+    return storage.get_upload_claim(request) if isinstance(request, StoreShard) else request
+
+
+def _is_sent_in_pieces(request: StoreShard | storage.StoreRepairedShard) -> bool:
+    return Geometry(storage.get_upload_claim(request).blob.header).shard_bytes > storage.MAX_SHARD_BODY_BYTES
+
+
 class StorageServer:
     def __init__(self, node: NodeContext) -> None:
         self._node = node
         self._is_ready = asyncio.Event()
         self._uploads, self._reads, self._relay = Uploads(node), Reads(node), Relay(node)
-        self._model_pulls = ModelPulls(node, self._uploads)
+        self._partial_uploads = PartialUploads(node, self._uploads)
+        self._model_pulls = ModelPulls(node, self._uploads, self._partial_uploads)
         self._model_duties = ModelDuties(node, self._relay, self._model_pulls)
         self._repairer, self._challenger, self._collector = Repairer(node), Challenger(node), Collector(node)
         self._own_state = OwnStateController(node, self._repairer.jobs.restorer)
@@ -72,7 +84,8 @@ class StorageServer:
             storage.StorageRequest,
             find_identity=lambda peer_key: node.replica.config.all_identities.get(peer_key),
             allocate_body=self._allocate_body,
-            on_body_abandoned=lambda peer_key, request, body: self._uploads.end_upload(body),
+            on_body_abandoned=self._release_body,
+            identify_body=_identify_body,
         )
 
     def start_serving(self) -> None:
@@ -113,7 +126,7 @@ class StorageServer:
                 raise UnavailableError("the storage node is recovering")
         config, is_move = (
             self._node.replica.config,
-            isinstance(request, ReadShard | storage.StoreRepairedShard),
+            isinstance(request, ReadShard | storage.StoreRepairedShard | storage.StoreShardPiece),
         )
         if (peer := (config.all_identities if is_move else config.identities).get(peer_key)) is None:
             raise RefusedError(f"public_key={peer_key.hex()} is not authorized")
@@ -131,14 +144,28 @@ class StorageServer:
             raise UnavailableError("the storage node's database is corrupt") from error
 
     async def _allocate_body(self, peer_key: bytes, request: object, length: int) -> memoryview:
-        if not isinstance(request, StoreShard | storage.StoreRepairedShard):
+        if not isinstance(request, StoreShard | storage.StoreRepairedShard | storage.StoreShardPiece):
             raise InvalidInputError(f"{type(request).__name__} takes no body")
+        if length > storage.MAX_SHARD_BODY_BYTES:
+            raise InvalidInputError(
+                f"the body has {length} bytes, expected at most {storage.MAX_SHARD_BODY_BYTES}"
+            )
         peer = await self._identify_peer(peer_key, request)
+        if isinstance(request, storage.StoreShardPiece):
+            if peer.role == "member":
+                self._reads.freshness.start_barrier()
+            return self._partial_uploads.admit_piece(peer, request, length)
         if isinstance(request, StoreShard):
             # The barrier ends during the upload, so the aggregators' reads do not wait for it.
             self._reads.freshness.start_barrier()
         with self._forward_corruption():
             return await self._uploads.admit(peer, request, length)
+
+    def _release_body(self, peer_key: bytes, request: object, body: memoryview) -> None:
+        if isinstance(request, storage.StoreShardPiece):
+            self._partial_uploads.release_piece(body)
+        else:
+            self._uploads.end_upload(body)
 
     def _handle_call(self, call: Call) -> object:
         # Every submission sends this request to every node, so it is answered without a task.
@@ -155,10 +182,16 @@ class StorageServer:
         assert not isinstance(request, GetEpochProof)
         if isinstance(request, GetStatus):
             return self._get_status(request.checks_disk)
-        if isinstance(request, storage.StoreRepairedShard) or (isinstance(request, StoreShard) and call.body):
+        if isinstance(request, storage.StoreShardPiece):
+            return await self._partial_uploads.store_piece(call.body)
+        if call.body:
             return await self._uploads.store(call.body)
         peer = await self._identify_peer(call.peer_key, request)
         match request:
+            case StoreShard() | storage.StoreRepairedShard() if _is_sent_in_pieces(request):
+                return await self._partial_uploads.answer_request(peer, request)
+            case storage.StoreRepairedShard():
+                raise InvalidInputError("the request has no shard as its body")
             case StoreShard():
                 return await self._uploads.renew_receipt(peer, request)
             case ListShards(blob, epoch):

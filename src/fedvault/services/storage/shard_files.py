@@ -18,7 +18,6 @@ import secrets
 import struct
 import time
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
@@ -36,8 +35,10 @@ from fedvault.formats.round_ids import (
     split_round_id,
 )
 from fedvault.formats.sizes import round_up
+from fedvault.formats.storage_requests import MAX_SHARD_BODY_BYTES
 from fedvault.runtime.buffers import MIN_POOLED_BYTES, BufferPool
 from fedvault.runtime.files import create_directory, inherit_owner, sync_descriptor, sync_directory
+from fedvault.services.storage.shard_drafts import ShardDraft, ShardImage, TemporaryShard
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable, verify_shard, verify_table
@@ -166,23 +167,6 @@ def _encode_head(
     return (header + table).ljust(_get_data_offset(Geometry(blob.header)), b"\0")
 
 
-@dataclass(frozen=True, slots=True)
-class ShardImage:
-    """A shard file's bytes in an aligned buffer. `data` is the part that holds the chunks, unverified."""
-
-    table: VerifiedTable
-    shard_index: int
-    contents: memoryview
-    data: memoryview
-
-    @property
-    def blob(self) -> Blob:
-        return self.table.blob
-
-    def verify_data(self) -> VerifiedShard:
-        return verify_shard(self.table, self.shard_index, Geometry(self.blob.header).stripes, self.data)
-
-
 class ShardFiles:
     def __init__(self, data_directory: Path, consortium_id: bytes, buffers: BufferPool) -> None:
         self.directory = data_directory / "shards"
@@ -250,6 +234,73 @@ class ShardFiles:
         contents[data_end:] = bytes(len(contents) - data_end)
         return ShardImage(table, shard_index, contents, contents[len(head) : data_end])
 
+    @contextlib.contextmanager
+    def _report_write_failure(self, description: str, byte_count: int) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            self._failed_write_bytes = byte_count
+            code = "no_capacity" if error.errno in (errno.ENOSPC, errno.EDQUOT) else "unavailable"
+            raise UnavailableError(f"cannot write {description}: {error.strerror}", code) from None
+        if self._failed_write_bytes <= byte_count:
+            self._failed_write_bytes = 0
+
+    def create_temporary(
+        self, table: VerifiedTable, shard_index: int, fingerprint: bytes | None = None
+    ) -> TemporaryShard:
+        """Like `create_image`, in a file that has the shard's whole space. Raise like `write`."""
+        blob = table.blob
+        head = _encode_head(self._consortium_id, blob, shard_index, table.hashes, fingerprint)
+        path = self.get_path(ShardKey.from_blob(blob, shard_index, 0))
+        path = path.with_name(secrets.token_hex(8) + self._temporary_suffix)
+        file = TemporaryShard(table, shard_index, path, len(head), self.buffers)
+        with (
+            self._report_write_failure("a shard file", MAX_SHARD_BODY_BYTES),
+            contextlib.ExitStack() as stack,
+        ):
+            stack.callback(file.discard)
+            self._create_directory(path.parent)
+            path.touch(0o600)
+            with file.open_descriptor() as descriptor:
+                inherit_owner(descriptor, path)
+                os.posix_fallocate(descriptor, 0, compute_file_size(blob.header))
+            file.write_range(0, memoryview(head))
+            stack.pop_all()
+        return file
+
+    def create_draft(self, table: VerifiedTable, shard_index: int) -> ShardDraft:
+        is_small = Geometry(table.blob.header).shard_bytes <= MAX_SHARD_BODY_BYTES
+        return (self.create_image if is_small else self.create_temporary)(table, shard_index)
+
+    def write_chunks(self, draft: ShardDraft, chunks: VerifiedShard) -> None:
+        """Raise like `write`."""
+        if isinstance(draft, ShardImage):
+            draft.write_chunks(chunks)
+            return
+        with self._report_write_failure("a shard file", len(chunks.data)):
+            draft.write_chunks(chunks)
+
+    def commit_temporary(self, file: TemporaryShard, generation: int) -> None:
+        """Like `write`, for a `file` that has every chunk."""
+        if file.missing_stripes:
+            raise AssertionError(f"{file.path} lacks {len(file.missing_stripes)} chunks")
+        path = self.get_path(ShardKey.from_blob(file.blob, file.shard_index, generation))
+        with self._report_write_failure(path.name, MAX_SHARD_BODY_BYTES):
+            with file.open_descriptor() as descriptor:
+                sync_descriptor(descriptor, path)
+                # Reads bypass the page cache.
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            os.replace(file.path, path)
+            sync_directory(path.parent)
+
+    def sync_file(self, key: ShardKey) -> None:
+        """Make an existing file and its directory entry durable. Raise like `write`."""
+        path = self.get_path(key)
+        with self._report_write_failure(path.name, BLOCK_BYTES), path.open("rb") as file:
+            self._create_directory(path.parent)
+            sync_descriptor(file.fileno(), path)
+            sync_directory(path.parent)
+
     def write(self, image: ShardImage, generation: int) -> VerifiedShard:
         """Verify `image`, and make its file and directory entry durable. A failure leaves no partial file.
 
@@ -278,27 +329,24 @@ class ShardFiles:
 
     def _write_file(self, path: Path, contents: memoryview, description: str) -> None:
         temporary = path.with_name(secrets.token_hex(8) + self._temporary_suffix)
-        try:
-            self._create_directory(path.parent)
-            descriptor = self._open(temporary, os.O_WRONLY | os.O_CREAT)
+        with self._report_write_failure(description, len(contents)):
             try:
-                inherit_owner(descriptor, temporary)
-                offset = 0
-                while offset < len(contents):
-                    offset += self._transfer(descriptor, os.write, contents[offset:])
-                sync_descriptor(descriptor, path)
-            finally:
-                os.close(descriptor)
-            os.replace(temporary, path)
-            sync_directory(path.parent)
-        except OSError as error:
-            with contextlib.suppress(OSError):
-                temporary.unlink()
-            code = "no_capacity" if error.errno in (errno.ENOSPC, errno.EDQUOT) else "unavailable"
-            self._failed_write_bytes = len(contents)
-            raise UnavailableError(f"cannot write {description}: {error.strerror}", code) from None
-        if self._failed_write_bytes <= len(contents):
-            self._failed_write_bytes = 0
+                self._create_directory(path.parent)
+                descriptor = self._open(temporary, os.O_WRONLY | os.O_CREAT)
+                try:
+                    inherit_owner(descriptor, temporary)
+                    offset = 0
+                    while offset < len(contents):
+                        offset += self._transfer(descriptor, os.write, contents[offset:])
+                    sync_descriptor(descriptor, path)
+                finally:
+                    os.close(descriptor)
+                os.replace(temporary, path)
+                sync_directory(path.parent)
+            except OSError:
+                with contextlib.suppress(OSError):
+                    temporary.unlink()
+                raise
 
     def _locate_file(self, key: ShardKey, is_in_trash: bool) -> Path:
         return self.trash_directory / key.file_name if is_in_trash else self.get_path(key)

@@ -1,0 +1,94 @@
+"""The transfer of one shard to one storage node: in one request, or in pieces that the node keeps."""
+
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from fedvault.errors import RefusedError, UnavailableError
+from fedvault.formats.blobs import Receipt
+from fedvault.formats.config import Endpoint
+from fedvault.formats.encoding import Buffer
+from fedvault.formats.requests import StoreShard
+from fedvault.formats.storage_requests import (
+    MAX_SHARD_BODY_BYTES,
+    StoreRepairedShard,
+    StoreShardPiece,
+    get_upload_claim,
+)
+from fedvault.network.pool import ConnectionPool
+from fedvault.remote.node_probes import MIN_DISK_BYTES_PER_SECOND
+from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, compute_transfer_timeout
+from fedvault.runtime.tasks import gather_all
+from fedvault.shards.geometry import Geometry
+
+PIECES_IN_FLIGHT = 4
+
+
+async def upload_shard(
+    pool: ConnectionPool,
+    endpoint: Endpoint,
+    request: StoreShard | StoreRepairedShard,
+    read_range: Callable[[int, int], Awaitable[Buffer]],
+    on_sent: Callable[[], object] | None = None,
+    min_byte_rate: float = MIN_HOLDER_BYTES_PER_SECOND,
+) -> Receipt:
+    """Return the node's unverified receipt; raise FedvaultError. The node's pieces are not sent again.
+
+    `read_range(start, end)` returns those bytes of the shard. They are whole chunks, and the ranges in use
+    have at most MAX_SHARD_BODY_BYTES together. `on_sent` is called when the last byte goes to the network.
+    """
+    claim = get_upload_claim(request)
+    geometry = Geometry(claim.blob.header)
+    timeout = compute_transfer_timeout(min(geometry.shard_bytes, MAX_SHARD_BODY_BYTES))
+    if geometry.shard_bytes <= MAX_SHARD_BODY_BYTES:
+        body = await read_range(0, geometry.shard_bytes)
+        return await pool.call(
+            endpoint,
+            request,
+            Receipt,
+            body=body,
+            on_sent=on_sent,
+            timeout=timeout,
+            min_byte_rate=min_byte_rate,
+        )
+    disk_seconds = geometry.shard_bytes / MIN_DISK_BYTES_PER_SECOND
+    receipts: list[Receipt] = []
+
+    async def send_pieces() -> None:
+        for stripes in pieces:
+            piece_body = await read_range(
+                stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
+            )
+            is_last = stripes.stop == geometry.stripe_count
+            receipt: Receipt | None = await pool.call(
+                endpoint,
+                StoreShardPiece(claim, stripes.start),
+                Receipt | None,
+                body=piece_body,
+                on_sent=on_sent if is_last else None,
+                timeout=timeout + disk_seconds,
+                min_byte_rate=min_byte_rate,
+            )
+            receipts.extend(filter(None, [receipt]))
+
+    async def open_upload() -> Receipt | int:
+        reply: Receipt | int = await pool.call(
+            endpoint,
+            request,
+            Receipt | int,
+            timeout=compute_transfer_timeout(0) + disk_seconds,
+            is_idempotent=True,
+        )
+        return reply
+
+    if isinstance(reply := await open_upload(), int):
+        missing = geometry.stripes[max(reply, 0) :]
+        pieces = iter(geometry.split_shard(missing, MAX_SHARD_BODY_BYTES // PIECES_IN_FLIGHT))
+        # The node may end the upload. The next request shows whether it has the shard, or why it refuses.
+        with suppress(RefusedError):
+            await gather_all(send_pieces() for _ in range(PIECES_IN_FLIGHT))
+        reply = receipts[0] if receipts else await open_upload()
+    elif on_sent:
+        on_sent()
+    if isinstance(reply, int):
+        raise UnavailableError(f"{endpoint.address} has lost the pieces of shard_index={claim.shard_index}")
+    return reply
