@@ -40,6 +40,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2171 An idle consortium](2171-an-idle-consortium.md) | Heartbeats and periodic steps share wakeups, and every second idle heartbeat is omitted. | Holds |
 | [2190 What colluders and inspectors learn](2190-what-colluders-and-inspectors-learn.md) | A masked task's exposure rule subtracts g members, and a masked model has at least 2,240 values. | Holds |
 | [2210 A second reading of the tests](2210-second-reading-of-the-tests.md) | A verdict for each deleted or changed test, with nine findings, and the lines of code that the simplifications removed. | Holds |
+| [2220 Records by digest](2220-records-by-digest.md) | Resent records stalled the ledger on slow links. Proposals and repeated forwards now carry digests. | Holds |
 
 ## Ledger
 

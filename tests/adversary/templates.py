@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import astuple, replace
 
 from fedvault.adapters.reader import build_payload
-from fedvault.consensus.messages import BlockProposal
+from fedvault.consensus.messages import BlockProposal, ProposalOutline
 from fedvault.formats import governance, key_records, repair, requests, round_records, statements
 from fedvault.formats import storage_requests as storage
 from fedvault.formats.aggregator_requests import ConfirmGroupKey, ReadRetainedStripe
@@ -17,6 +17,7 @@ from fedvault.formats.encoding import decode, decode_typed
 from fedvault.formats.evaluations import MAX_METRIC_COUNT, Evaluation, EvaluationWithdrawalRecord
 from fedvault.formats.inspector_requests import InspectUpdate
 from fedvault.formats.masking import SEED_BYTES
+from fedvault.formats.records import compute_record_digest
 from fedvault.ledger.governance_changes import get_endpoints
 from fedvault.ledger.readers import list_reader_keys, list_round_recipients
 from fedvault.ledger.repair import create_move_claim, find_movable_shards
@@ -419,6 +420,11 @@ class Templates:
         return BlockProposal(
             ledger.build_block(head, head.state.epoch, view, [self.create_restart()]).block, ()
         )
+
+    def create_proposal_outline(self) -> ProposalOutline:
+        block = self.create_block_proposal().block
+        items = [self._choice((record, compute_record_digest(record))) for record in block.records]
+        return ProposalOutline(block.header, tuple(items), ())
 
     def create_rebuild_request(self) -> storage.RebuildShard:
         entry = self._select_entry(lambda item: any(map(self._view.is_own_node, item.holders)))

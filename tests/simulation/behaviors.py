@@ -18,6 +18,9 @@ from tests.support.blocks import build_unchecked_block
 class Behavior:
     """A behavior that sends what a correct validator would. Twins are two such nodes with one key."""
 
+    # Whether `send_message` gets a whole proposal instead of its outline.
+    changes_blocks = True
+
     def __init__(self, node):
         self.node, self.simulation, self.generator = node, node.simulation, node.simulation.generator
 
@@ -61,8 +64,10 @@ class Equivocating(Behavior):
 
     def observe_events(self, events):
         for event in events:
-            if isinstance(getattr(event, "message", None), BlockProposal):
-                header = event.message.block.header
+            if isinstance(
+                message := getattr(event, "message", None), BlockProposal | messages.ProposalOutline
+            ):
+                header = getattr(message, "block", message).header
                 for kind in VoteKind:
                     recipients = self.select_recipients(self.node.replica.validators.peers)
                     self.transmit_vote(recipients, kind, header.epoch, header.view, header.compute_digest())
@@ -137,6 +142,8 @@ class Stale(Behavior):
     has happened.
     """
 
+    changes_blocks = False
+
     def __init__(self, node):
         super().__init__(node)
         self.history = []
@@ -162,6 +169,8 @@ class Silent(Behavior):
 
 class Withholding(Behavior):
     """A validator that helps only some validators to complete each certificate."""
+
+    changes_blocks = False
 
     def send_message(self, recipients, message):
         is_heartbeat = isinstance(message, messages.Heartbeat)
@@ -242,6 +251,8 @@ class Padding(Behavior):
 
 class Fuzzing(Behavior):
     """A validator that sends a copy of each message with one value changed, if that copy still parses."""
+
+    changes_blocks = False
 
     def send_message(self, recipients, message):
         with suppress(InvalidInputError):

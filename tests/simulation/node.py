@@ -4,17 +4,20 @@ import copy
 
 from fedvault.consensus import effects
 from fedvault.consensus.log_entries import compact_entries
-from fedvault.consensus.messages import Vote, VoteCertificate
+from fedvault.consensus.messages import ProposalOutline, Vote, VoteCertificate
 from fedvault.consensus.replica import Replica
 from fedvault.ledger.chain import Ledger
 from tests.simulation.bootstrap import Bootstrap
 from tests.simulation.scenario import Crash
 from tests.support.memory_store import MemoryStore
+from tests.support.replica_harness import expand_outline
 
 MAX_CALLS_PER_INSTANT = 1000
 
 
 def get_message_kind(message):
+    if isinstance(message, ProposalOutline):
+        return "BlockProposal"
     return message.kind.name if isinstance(message, Vote | VoteCertificate) else type(message).__name__
 
 
@@ -173,6 +176,8 @@ class Node:
         match effect:
             case effects.Send(recipients, message):
                 if self.behavior:
+                    if self.behavior.changes_blocks:
+                        message = expand_outline(self.replica, message)
                     self.behavior.send_message(recipients, message)
                 else:
                     simulation.checker.check_send(self, message)

@@ -22,7 +22,15 @@ BEHAVIOR_NAMES = (
 MAINTENANCE_BEHAVIOR_NAMES = ("deferring", "rewriting", "spamming", "front_running", "accusing", "padding")
 MAINTENANCE_ACTIONS = ("edit", "proposal", "repair")
 DISK_FAULTS = ("wipe", "corrupt_log", "corrupt_ledger", "rollback", "rollback_log")
-MESSAGE_KINDS = ("NOTARIZE", "NULLIFY", "FINALIZE", "Proposal", "PendingRecords", "SyncResponse", "CloseVote")
+MESSAGE_KINDS = (
+    "NOTARIZE",
+    "NULLIFY",
+    "FINALIZE",
+    "BlockProposal",
+    "PendingRecords",
+    "SyncResponse",
+    "CloseVote",
+)
 
 # Short runs reach the code behind these limits only if the limits are small.
 SMALL_LIMITS = {

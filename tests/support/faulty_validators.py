@@ -21,6 +21,7 @@ from fedvault.ledger import prover
 from fedvault.ledger.restarts import create_restart_record
 from fedvault.network.server import Call, Server
 from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
+from tests.support.replica_harness import expand_outline
 
 
 def _replace_answers(create_answer):
@@ -213,6 +214,7 @@ def equivocate(member):
 
     @_replace_sends
     def split_proposal(replica, send):
+        send = Send(send.recipients, expand_outline(replica, send.message))
         if not isinstance(send.message, BlockProposal) or not replica.is_ready:
             return [send]
         record_fault()

@@ -4,8 +4,9 @@ from fedvault.consensus import effects, messages
 from fedvault.consensus.events import MessageReceived
 from fedvault.consensus.messages import VOTE_TAGS, VoteCertificate, VoteKind
 from fedvault.consensus.replica import Replica
-from fedvault.formats.blocks import QuorumCertificate
+from fedvault.formats.blocks import Block, QuorumCertificate
 from fedvault.formats.encoding import ZERO_DIGEST
+from fedvault.formats.records import compute_record_digest
 from fedvault.formats.round_records import RestartRecord
 from fedvault.ledger.restarts import create_restart_record
 from tests.support.consortium import Consortium, create_digest, get_key
@@ -14,6 +15,14 @@ from tests.support.consortium import Consortium, create_digest, get_key
 def create_restart(ledger, member, nonce, key_name="validator"):
     key = get_key(member, key_name)
     return create_restart_record(ledger.genesis.consortium_id, ledger.tables, member, key, nonce)
+
+
+def expand_outline(replica, message):
+    """Return the whole proposal for the `replica`'s own outline, and any other `message` unchanged."""
+    if not isinstance(message, messages.ProposalOutline):
+        return message
+    node = replica.block_tree.nodes[message.header.compute_digest()]
+    return messages.BlockProposal(node.block, message.certificates)
 
 
 class ReplicaHarness:
@@ -26,7 +35,7 @@ class ReplicaHarness:
         self.consortium, self.settings = Consortium(member_count, **options), settings
         self.keys = self.consortium.genesis.config.validator_keys
         self.ledger, self.own_ledger = self.consortium.create_ledger(), self.consortium.create_ledger()
-        self.now_ms, self.start_count, self.log = 0, 0, []
+        self.now_ms, self.start_count, self.log, self.records = 0, 0, [], {}
         self.start()
         self.answer_probe()
         assert self.replica.is_ready
@@ -43,6 +52,10 @@ class ReplicaHarness:
             self.receive(sender, messages.RestartReply(self.nonce, 0, has_log, certificates, last_vote))
 
     def handle_events(self, *events):
+        for event in events:
+            records = getattr(getattr(event, "message", None), "records", ())
+            for record in [event.record] if hasattr(event, "record") else records:
+                self.records[compute_record_digest(record)] = record
         while True:
             *batch, timer = self.replica.handle_events(events, self.now_ms)
             self.effects += batch
@@ -85,10 +98,23 @@ class ReplicaHarness:
         while self.get_leader(self.replica.view) != 0:
             self.receive(1, self.create_certificate(VoteKind.NULLIFY, self.replica.view))
 
+    def get_offered_records(self):
+        offers = self.get_sent(messages.RecordOffer)
+        return [self.records.get(digest) for offer in offers for digest in offer.digests]
+
+    def get_proposed_blocks(self):
+        """An outline's digests name records that the replica has received."""
+        blocks = []
+        for message in self.get_sent(messages.BlockProposal | messages.ProposalOutline):
+            if isinstance(message, messages.BlockProposal):
+                blocks.append(message.block)
+            else:
+                records = [self.records[item] if isinstance(item, bytes) else item for item in message.items]
+                blocks.append(Block(message.header, tuple(records)))
+        return blocks
+
     def get_proposed_records(self):
-        return [
-            record for proposal in self.get_sent(messages.BlockProposal) for record in proposal.block.records
-        ]
+        return [record for block in self.get_proposed_blocks() for record in block.records]
 
     def create_vote(self, signer, kind, view, digest=ZERO_DIGEST):
         signature = self.consortium.sign(self.keys[signer], VOTE_TAGS[kind], (0, view, digest))

@@ -66,7 +66,7 @@ class BurstCollector:
     def _is_awaiting_uploads(
         self, updates: Sequence[PendingRecord], round_ids: Set[RoundId | None], margin: int
     ) -> bool:
-        """The blocks shrink with the remaining uploads, so that the last one needs no further round trip."""
+        """The blocks shrink with the remaining uploads, so that the last updates wait least."""
         context, first_ms, upload_count = self._context, updates[0].received_ms, 0
         wait_ms = settings.MAX_UPLOAD_WAIT_MS_PER_VALIDATOR * len(context.validators.keys)
         for uploads in map(self._uploads.get, round_ids):
@@ -75,7 +75,7 @@ class BurstCollector:
             upload_count += len(uploads.members)
             upload_ms = first_ms - uploads.burst_starts_ms[margin]
             wait_ms = min(wait_ms, margin * upload_ms // settings.UPLOAD_WAIT_DIVISOR)
-        is_full = len(updates) >= max(upload_count, settings.FIRST_ROUND_TRIP_UPDATES)
+        is_full = len(updates) >= max(upload_count, settings.MIN_FULL_BLOCK_UPDATES)
         return not is_full and not context.is_due(first_ms + wait_ms)
 
     def _is_awaiting_interval(

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from fedvault.consensus.context import ReplicaContext
-from fedvault.consensus.messages import PendingRecords
+from fedvault.consensus.messages import PendingRecords, RecordOffer, RecordRequest
 from fedvault.consensus.pool import PendingRecord, RecordPool
 from fedvault.consensus.simplex import Simplex
 from fedvault.formats.blocks import MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS
@@ -14,6 +14,8 @@ class RecordForwarder:
     def __init__(self, context: ReplicaContext, pool: RecordPool) -> None:
         self._context, self._pool = context, pool
         self._gossip_count = 0
+        # By peer: the entries that it has requested during this call.
+        self._requests: dict[bytes, dict[bytes, PendingRecord]] = {}
 
     def forward_new_records(self, simplex: Simplex) -> None:
         """Send each local record to the next two leaders, and to all if no block has it after a short wait.
@@ -46,10 +48,11 @@ class RecordForwarder:
             if leader != context.own_key:
                 self._send_records((leader,), unsent)
 
-    def resend_waiting_records(self, simplex: Simplex) -> None:
-        """At each heartbeat: local records go to all again, and the others to the leader and one more peer.
+    def offer_waiting_records(self, simplex: Simplex) -> None:
+        """At each heartbeat: offer the local records to all, and the others to the leader and one more peer.
 
         The second part covers a sender that has crashed or reached only a few validators, at linear cost.
+        Records wait longest when links are full, and resending them would keep those full (journal/2220).
         """
         context, peers = self._context, self._context.validators.peers
         cutoff_ms = context.now_ms - context.detector.heartbeat_interval_ms
@@ -60,14 +63,39 @@ class RecordForwarder:
         ]
         if not entries or not peers:
             return
-        self._send_records(peers, [entry for entry in entries if entry.is_local])
+        self._send_offers(peers, [entry.digest for entry in entries if entry.is_local])
         self._gossip_count += 1
         neighbor = peers[((context.validators.own_index or 0) + self._gossip_count) % len(peers)]
         keys = dict.fromkeys([*simplex.get_next_leaders()[:1], neighbor])
         recipients = tuple(key for key in keys if key != context.own_key)
-        self._send_records(recipients, [entry for entry in entries if not entry.is_local])
+        self._send_offers(recipients, [entry.digest for entry in entries if not entry.is_local])
 
-    def _send_records(self, recipients: tuple[bytes, ...], entries: Iterable[PendingRecord]) -> None:
+    def _send_offers(self, recipients: tuple[bytes, ...], digests: list[bytes]) -> None:
+        for start in range(0, len(digests), MAX_BLOCK_RECORDS):
+            self._context.send(recipients, RecordOffer(tuple(digests[start : start + MAX_BLOCK_RECORDS])))
+
+    def receive_offer(self, sender: bytes, offer: RecordOffer) -> None:
+        if digests := tuple(filter(self._pool.is_needed, offer.digests)):
+            self._context.send((sender,), RecordRequest(digests))
+
+    def receive_request(self, sender: bytes, request: RecordRequest) -> None:
+        entries = self._requests.setdefault(sender, {})
+        for digest in request.digests:
+            if entry := self._pool.entries.get(digest):
+                entries[digest] = entry
+
+    def answer_requests(self) -> None:
+        """A call sends each peer at most the bytes of one block, whatever it has requested."""
+        requests, self._requests = self._requests, {}
+        for peer, entries in requests.items():
+            self._send_records((peer,), entries.values(), max_message_count=1)
+
+    def _send_records(
+        self,
+        recipients: tuple[bytes, ...],
+        entries: Iterable[PendingRecord],
+        max_message_count: int | None = None,
+    ) -> None:
         batches: list[list[Record]] = []
         byte_count = 0
         for entry in entries:
@@ -76,6 +104,6 @@ class RecordForwarder:
                 batches.append([])
                 byte_count = entry.byte_count
             batches[-1].append(entry.record)
-        for records in batches:
+        for records in batches[:max_message_count]:
             height = self._context.ledger.head.header.height
             self._context.send(recipients, PendingRecords(height, tuple(records)))

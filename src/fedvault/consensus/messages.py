@@ -11,7 +11,7 @@ from fedvault.consensus.settings import (
     MAX_CERTIFICATES_PER_MESSAGE,
     MAX_MESSAGES_PER_ENVELOPE,
 )
-from fedvault.formats.blocks import MAX_BLOCK_RECORDS, Block, BlockBatch, QuorumCertificate
+from fedvault.formats.blocks import MAX_BLOCK_RECORDS, Block, BlockBatch, Header, QuorumCertificate
 from fedvault.formats.encoding import Digest, Signature, Struct, Tag, Unsigned
 from fedvault.formats.records import Record
 from fedvault.formats.round_ids import RoundId
@@ -137,6 +137,26 @@ class TickVote(Struct, frozen=True, tag=11):
     signature: Signature
 
 
+class ProposalOutline(Struct, frozen=True, tag=12):
+    """A BlockProposal in which a digest stands for each record that the recipient should have."""
+
+    header: Header
+    items: Annotated[tuple[Digest | Record, ...], Meta(max_length=MAX_BLOCK_RECORDS)]
+    certificates: Certificates
+
+
+class RecordOffer(Struct, frozen=True, tag=13):
+    """The digests of records that have been pending at the sender for a heartbeat interval."""
+
+    digests: Annotated[tuple[Digest, ...], Meta(max_length=MAX_BLOCK_RECORDS)]
+
+
+class RecordRequest(Struct, frozen=True, tag=14):
+    """Asks for records of the recipient's offer or outline. The answer is PendingRecords."""
+
+    digests: Annotated[tuple[Digest, ...], Meta(max_length=MAX_BLOCK_RECORDS)]
+
+
 Message: TypeAlias = (
     Vote
     | VoteCertificate
@@ -145,6 +165,9 @@ Message: TypeAlias = (
     | SyncRequest
     | SyncResponse
     | PendingRecords
+    | ProposalOutline
+    | RecordOffer
+    | RecordRequest
     | CloseVote
     | TickVote
     | RestartProbe

@@ -158,6 +158,14 @@ class RecordPool:
     def _find_entry(self, digest: bytes) -> PendingRecord | None:
         return self.entries.get(digest) or self._postponed_entries.get(digest)
 
+    def find_record(self, digest: bytes) -> Record | None:
+        return entry.record if (entry := self._find_entry(digest)) else None
+
+    def is_needed(self, digest: bytes) -> bool:
+        """Return whether receiving the record `digest` could change the pool."""
+        entry = self._find_entry(digest)
+        return entry is None or entry.is_deferred
+
     def _list_entries(self) -> list[PendingRecord]:
         """Return the round's records in the order of arrival, then the others by rank."""
         return sorted(self.entries.values(), key=lambda entry: entry.rank)

@@ -28,6 +28,9 @@ from fedvault.consensus.messages import (
     Heartbeat,
     Message,
     PendingRecords,
+    ProposalOutline,
+    RecordOffer,
+    RecordRequest,
     RestartProbe,
     RestartReply,
     SyncRequest,
@@ -37,6 +40,7 @@ from fedvault.consensus.messages import (
     VoteCertificate,
     VoteKind,
 )
+from fedvault.consensus.outlines import BlockAssembler, shorten_proposal
 from fedvault.consensus.pool import RecordPool
 from fedvault.consensus.restart import RestartProtocol
 from fedvault.consensus.settings import CLOCK_JITTER_MS, MAX_NEXT_EPOCH_MESSAGES_PER_SENDER, ReplicaSettings
@@ -83,6 +87,7 @@ class Replica:
         self._simplex = Simplex(context, self._voter)
         self._pool = RecordPool(context)
         self._forwarder = RecordForwarder(context, self._pool)
+        self._assembler = BlockAssembler(context, self._pool, self._receive_message)
         self._closer, self._ticks = TaskClosers(context, self._pool), TickVoter(context, self._pool)
         self._bursts = BurstCollector(context, self._pool, self._closer)
         self._synchronizer, self._conflicts = Synchronizer(context, is_receiving), ConflictDetector(context)
@@ -218,6 +223,7 @@ class Replica:
                         self._apply_batch(batch)
                 case EpochsOffered(proofs):
                     self._adopt_epochs(proofs)
+        self._forwarder.answer_requests()
         if conflict := self._conflicts.find_conflict():
             context.effects = [conflict]
             context.set_timer(now_ms + context.detector.heartbeat_interval_ms)
@@ -254,7 +260,7 @@ class Replica:
             updates = self._pool.list_only_updates()
             burst = updates if self._bursts.is_burst(updates) else []
             self._closer.cast_due_votes(None, burst)
-            simplex.apply_leader_rule(self._get_candidates)
+            simplex.apply_leader_rule(self._get_candidates, self._send_proposal)
             self._closer.cast_due_votes(simplex.get_proposed_snapshot(), burst)
         has_timed_out = simplex.apply_timeout_rule(
             self._pool.has_pending_records and not self._is_collecting(TIMER_MARGIN)
@@ -266,6 +272,9 @@ class Replica:
         self._finish_barriers()
         if context.is_due(self._next_heartbeat_ms) or voter.is_voting != was_voting:
             self._send_heartbeat(heartbeat)
+
+    def _send_proposal(self, proposal: BlockProposal) -> None:
+        self._context.send(self.validators.peers, shorten_proposal(proposal, self._pool))
 
     def _answer_sync_request(self) -> None:
         context, requests = self._context, self._sync_requests
@@ -300,6 +309,7 @@ class Replica:
             buffered_messages, self._next_epoch_messages = self._next_epoch_messages, {}
             self._next_heartbeat_ms = context.now_ms
         self._pool.apply_commit(snapshots)
+        self._assembler.drop_views_up_to((self.block_tree.epoch, self.block_tree.committed_view))
         self._bursts.apply_commit(snapshots)
         self._closer.apply_commit()
         self._ticks.apply_commit()
@@ -331,7 +341,7 @@ class Replica:
         index, phase_ms = divmod(context.now_ms + context.unix_offset_ms + CLOCK_JITTER_MS, interval_ms)
         self._next_heartbeat_ms = context.now_ms + CLOCK_JITTER_MS + interval_ms - phase_ms
         context.set_timer(self._next_heartbeat_ms)
-        self._forwarder.resend_waiting_records(self._simplex)
+        self._forwarder.offer_waiting_records(self._simplex)
         # The index also changes with the clock and the interval, so the previous heartbeat's is compared.
         is_optional = index % 2 == 1 and index == self._last_heartbeat_index + 1
         if not (is_optional and context.detector.tolerates_omitted_heartbeat and self._is_idle(heartbeat)):
@@ -387,6 +397,10 @@ class Replica:
                 if is_current and simplex.receive_proposal(sender, message):
                     for record in block.records:
                         self._pool.detect_conflict(record)
+            case ProposalOutline(header):
+                is_current = self._is_current_epoch(sender, message, header.epoch)
+                if is_current and simplex.admit_proposal(sender, header.view, message.certificates):
+                    self._assembler.add_outline(sender, message)
             case VoteCertificate():
                 if self._is_current_epoch(sender, message, message.quorum.epoch):
                     simplex.receive_certificates([message])
@@ -398,6 +412,11 @@ class Replica:
             case PendingRecords(height, records):
                 for record in records:
                     self._pool.add_forwarded_record(sender, record, height)
+                self._assembler.add_records(records)
+            case RecordOffer():
+                self._forwarder.receive_offer(sender, message)
+            case RecordRequest():
+                self._forwarder.receive_request(sender, message)
             case Heartbeat():
                 context.detector.record_voting(sender, message.is_voting)
                 self._synchronizer.receive_heartbeat(sender, message, self._create_heartbeat())

@@ -30,8 +30,11 @@ UPDATE_INTERVAL_MS_PER_VALIDATOR_PAIR = 0.625
 MAX_UPDATE_INTERVAL_MS = 1000
 # The close is distant while more members than this factor times the pending updates have yet to submit.
 DISTANT_CLOSE_FACTOR = 3
-# A proposal with this many updates fits the 14 kB that a paused TCP connection sends in one round trip.
-FIRST_ROUND_TRIP_UPDATES = 8
+# A block awaits further uploads only while it has fewer updates than this, or than those uploads.
+MIN_FULL_BLOCK_UPDATES = 8
+# A proposal carries this much of a round's records, and the digests of the others. It then fits the 14 kB
+# that a paused TCP connection sends in one round trip.
+MAX_INLINE_BYTES = 8 * 2**10
 # A `finalize` vote goes to all unless the leader and the submitters are less than this share of them.
 MAX_RELAYED_SHARE = 1 / 4
 # See RoundActivity. ROUND_IDLE_MS is below the view timeout, so a leader resumes before the others time out.

@@ -121,16 +121,21 @@ class Simplex:
                 )
                 self._add_certificate(certificate)
 
+    def admit_proposal(self, sender: bytes, view: int, certificates: Iterable[VoteCertificate]) -> bool:
+        """Store the leader's `certificates`, and return whether its block for `view` would be stored."""
+        if sender != self._validators.get_leader(view) or view in self.proposals:
+            return False
+        self.receive_certificates(certificates)
+        return view > self.tree.committed_view and abs(view - self.tree.view) <= VIEW_WINDOW
+
     def receive_proposal(self, sender: bytes, proposal: BlockProposal) -> bool:
         """Return whether `proposal` was stored: at most one for each view."""
         view = proposal.block.header.view
-        if sender != self._validators.get_leader(view) or view in self.proposals:
+        if not self.admit_proposal(sender, view, proposal.certificates):
             return False
-        self.receive_certificates(proposal.certificates)
-        if view > self.tree.committed_view and abs(view - self.tree.view) <= VIEW_WINDOW:
-            self.proposals[view] = self.tree.add_block(proposal.block)
-            self._context.timeout.record_proposal(view)
-        return view in self.proposals
+        self.proposals[view] = self.tree.add_block(proposal.block)
+        self._context.timeout.record_proposal(view)
+        return True
 
     def count_own_votes(self) -> None:
         """Count the votes of the previous call. They are durable now, so a certificate may contain them."""
@@ -198,7 +203,9 @@ class Simplex:
         self._cast_vote(self.tree.view, VoteKind.NOTARIZE, node.digest)
         self._timer_start_ms = self._context.now_ms
 
-    def apply_leader_rule(self, get_candidates: CandidateSource) -> None:
+    def apply_leader_rule(
+        self, get_candidates: CandidateSource, send_proposal: Callable[[BlockProposal], None]
+    ) -> None:
         """Rule 1, and the leader's part of rule 7."""
         context, tree = self._context, self.tree
         if self._validators.get_leader(tree.view) != context.own_key:
@@ -219,7 +226,7 @@ class Simplex:
             return
         # A proposal is not a vote, and a second one after a crash is harmless, so it need not await the log.
         certificates = tree.get_certificates(max(tree.notarized_view, tree.committed_view) + 1, tree.view - 1)
-        context.send(self._validators.peers, BlockProposal(snapshot.block, certificates))
+        send_proposal(BlockProposal(snapshot.block, certificates))
         node = self.proposals[tree.view] = tree.add_block(snapshot.block, snapshot)
         self._cast_notarize_vote(node)
 

@@ -177,6 +177,7 @@ def test_unchecked_records_are_not_passed_on(harness):
     harness.receive(1, PendingRecords(0, (*records, forged)))
     harness.advance_time(1100)
     forwarded = [record for message in harness.get_sent(PendingRecords) for record in message.records]
+    forwarded += harness.get_offered_records()
     assert records[0] in forwarded
     assert forged not in forwarded
 

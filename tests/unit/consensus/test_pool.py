@@ -35,7 +35,8 @@ def get_outcomes(harness):
 
 def get_forwarded_records(harness, record_type):
     messages = harness.get_sent(PendingRecords)
-    return [record for message in messages for record in message.records if isinstance(record, record_type)]
+    records = [record for message in messages for record in message.records] + harness.get_offered_records()
+    return [record for record in records if isinstance(record, record_type)]
 
 
 def create_restart_records(harness, count, member="member-01"):
