@@ -1,9 +1,11 @@
 """A submission that binds its member to an update, and then fails."""
 
+import asyncio
 from unittest import mock
 
 import pytest
 
+from fedvault.client.signed_updates import SignedUpdate
 from fedvault.remote.shard_writer import Upload
 from tests.cluster.harness import TIMEOUT
 
@@ -28,7 +30,11 @@ def submit_until_uploaded(client, update, *arguments, **options):
         await complete_upload(upload, config)
         raise CrashError
 
-    with mock.patch.object(Upload, "complete", upload_and_crash), pytest.raises(CrashError):
+    with (
+        mock.patch.object(Upload, "complete", upload_and_crash),
+        mock.patch.object(SignedUpdate, "wait_until_nearly_stored", asyncio.Event().wait),
+        pytest.raises(CrashError),
+    ):
         client.submit_update(update, *arguments, timeout=TIMEOUT, **options)
 
 

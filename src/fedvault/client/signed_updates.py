@@ -77,6 +77,10 @@ class SignedUpdate:
     def is_stored(self) -> bool:
         return len(self.upload.receipts) == self.encoded.shards.geometry.shard_count
 
+    async def wait_until_nearly_stored(self) -> None:
+        """Return once every shard is sent, and the nodes have acknowledged enough to read the update."""
+        await self._sender.is_nearly_stored.wait()
+
     async def complete_statement(self) -> Statement:
         if (statement := self.statement) is None:
             self._sender.statement = statement = await self.encoded.complete_statement(self._session)
@@ -130,7 +134,8 @@ class _ShardSender:
         self._pool, self._encoded, self._signed = session.pool, encoded, signed
         self.statement = None if encoded.masker else encoded.statement
         self._holders: list[int | None] = [None] * encoded.shards.geometry.shard_count
-        self._announced_count = 0
+        self._announced_count, self._acknowledged_indexes = 0, set[int]()
+        self.is_nearly_stored = asyncio.Event()
         self._aggregators = {
             machine.get_endpoint(head.config)
             for partition in plan_partitions(session.genesis, head.config)
@@ -155,10 +160,19 @@ class _ShardSender:
     def _record_holder(self, node_id: int, index: int) -> None:
         self._holders[index] = node_id
         self.announce_holders()
+        self._check_progress()
+
+    def _check_progress(self) -> None:
+        data_shards = self._encoded.shards.geometry.data_shards
+        if None not in self._holders and len(self._acknowledged_indexes) >= data_shards:
+            self.is_nearly_stored.set()
 
     async def send_shard(self, node: StorageNode, index: int) -> Receipt:
         on_sent = partial(self._record_holder, node.node_id, index)
-        return await send_shard(self._pool, self._encoded, self._signed, node, index, on_sent)
+        receipt = await send_shard(self._pool, self._encoded, self._signed, node, index, on_sent)
+        self._acknowledged_indexes.add(index)
+        self._check_progress()
+        return receipt
 
     async def renew_receipt(self, node: StorageNode, index: int) -> Receipt:
         request = requests.StoreShard(self._signed, index, self._encoded.shards.table)

@@ -7,7 +7,7 @@ for a masked update, the home's record of the request.
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -301,7 +301,7 @@ class Submission:
     async def _reserve_in_home(self, signed: SignedUpdate) -> None:
         statement = await signed.complete_statement()
         holders = list_holders(item for _, item in sorted(signed.upload.receipts.items()))
-        stored = StoredUpdate(statement, holders, signed.encoded.reference)
+        stored = StoredUpdate(statement, holders if signed.is_stored else (), signed.encoded.reference)
         write = partial(reserve_round, self.session.home, self.round_id, statement.fingerprint, stored)
         if (reserved := await _write_to_home(write)).fingerprint != statement.fingerprint:
             raise self._create_conflict(reserved.fingerprint)
@@ -322,17 +322,38 @@ class Submission:
             log = PrivacyLog(self.session.home, "masked")
             await _write_to_home(partial(log.add_request, self.update.fingerprint, request))
 
+    async def _reserve_before_last_receipts(
+        self, signed: SignedUpdate, prerequisites: Sequence["asyncio.Task[None]"], is_started: asyncio.Event
+    ) -> None:
+        """Only a plaintext update is ever read back from its holders, so only its reservation names them."""
+        await asyncio.wait(prerequisites)
+        await signed.wait_until_nearly_stored()
+        has_failed = any(task.cancelled() or task.exception() for task in prerequisites)
+        is_repeated = self._is_repeated_update or self._is_repeated_upload
+        if signed.encoded.masker and not (
+            signed.is_stored or is_repeated or self._has_epoch_ended() or has_failed
+        ):
+            is_started.set()
+            await self.reserve_round(signed, is_dry_run=False)
+
+    def _has_epoch_ended(self) -> bool:
+        return self.ledger.verifier.epoch > self.ledger.head.state.epoch
+
     async def store_update(self, signed: SignedUpdate) -> None:
-        """Reserve the round only after the upload, so that a home that is lost before binds no other."""
+        """Reserve the round only at the upload's end, so that a home that is lost before binds no other."""
 
         async def run_in_background(step: Callable[[], Awaitable[None]]) -> None:
             await run_without_stage(step())
 
+        is_reserving = asyncio.Event()
         async with start_tasks(
             self.reserve_round(signed, is_dry_run=True),
             signed.collect_approvals(),
             run_in_background(self.sync_home),
-        ) as (dry_run, inspection, home_sync):
+        ) as tasks:
+            dry_run, inspection, home_sync = prerequisites = tuple(tasks)
+            reservation = self._reserve_before_last_receipts(signed, prerequisites, is_reserving)
+            tasks.append(early_reservation := asyncio.create_task(reservation))
             if self._is_repeated_upload:
                 # Uploads that cannot be certified would use up the member's quota on the nodes.
                 set_stage(RESERVATION_STAGE, "no_quorum")
@@ -350,7 +371,10 @@ class Submission:
                 if not task.done():
                     set_stage(stage, code)
                 await task
-        if self.ledger.verifier.epoch > self.ledger.head.state.epoch:
+            if is_reserving.is_set() and not self._has_epoch_ended():
+                set_stage(RESERVATION_STAGE, "no_quorum")
+                return await early_reservation
+        if self._has_epoch_ended():
             # A quorum with old disks would reserve and commit in the epoch that has ended.
             await self.ledger.read_barrier()
         if self._is_repeated_update:

@@ -25,7 +25,10 @@ logger = logging.getLogger(__name__)
 
 
 class StoredUpdate(Struct, frozen=True):
-    """What another process needs to read an uploaded update from its `holders`, and to submit it again."""
+    """What another process needs to read an uploaded update from its `holders`, and to submit it again.
+
+    A masked update is never read that way, and may have no `holders`.
+    """
 
     statement: Statement
     holders: tuple[Unsigned, ...]
