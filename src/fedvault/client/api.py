@@ -447,7 +447,7 @@ class Client:
     ) -> results.Update:
         """Return a certified update. Auditors may read any, and a member its own and every masked one."""
         check_text("member", member, MAX_NAME_BYTES)
-        return self.run(blob_reads.fetch_update(self.session, round_number, member), timeout)
+        return self.run(blob_reads.fetch_update(self.session, round_number, member, uses_home=True), timeout)
 
     @check_arguments
     def open_update(

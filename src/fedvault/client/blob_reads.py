@@ -1,10 +1,10 @@
 """Verified reads of updates and models."""
 
 import asyncio
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from fedvault.audit.record_descriptions import quote_text
 from fedvault.client import results
@@ -21,7 +21,8 @@ from fedvault.remote.blob_lookup import check_stored, find_certified, locate_blo
 from fedvault.remote.keyring import check_auditor_approval, try_content_keys
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.new_models import connect_sources
-from fedvault.remote.shard_reader import BlobSource, PayloadProgress, get_endpoints, list_spare_sources
+from fedvault.remote.payload_drafts import PayloadDraft
+from fedvault.remote.shard_reader import BlobSource, get_endpoints, list_spare_sources
 from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import InvalidBlobError, describe_blob
 from fedvault.shards.geometry import Geometry
@@ -38,6 +39,20 @@ class CertifiedModel(NamedTuple):
     payload: memoryview
 
 
+@contextmanager
+def _open_draft(session: Session, kind: Literal["model", "update"], length: int) -> Iterator[PayloadDraft]:
+    """Yield a draft that continues the home's interrupted download. Any refusal deletes it."""
+    prefix = session.home.directory / "cache" / "downloads" / f"{session.ledger.task}.{kind}"
+    draft, is_interrupted = PayloadDraft(length, session.buffers, prefix), False
+    try:
+        yield draft
+    except (UnavailableError, asyncio.CancelledError):
+        is_interrupted = True
+        raise
+    finally:
+        draft.close(keeps_file=is_interrupted)
+
+
 def _check_participant(session: Session, owner: str) -> None:
     """A former participant still has the key, but every holder would refuse it until the timeout."""
     name, config = session.home.name, session.ledger.head.config
@@ -51,6 +66,7 @@ async def _read_payload(
     holders: Sequence[int],
     fingerprint: bytes,
     retries: bool,
+    draft: PayloadDraft,
     content_key: bytes,
 ) -> memoryview:
     """Return the bytes with `fingerprint`. If `holders` fail, the blob is located again.
@@ -63,13 +79,12 @@ async def _read_payload(
     first_shard = names.index(session.home.name) * header.code.data_shards if header.is_model else 0
     reader = session.model_reader if header.is_model else session.update_reader
     set_stage(f"reading {describe_blob(header)}")
-    payload, is_located = session.buffers.allocate(header.length), False
     source = BlobSource(blob, get_endpoints(session.ledger.head.config, holders), first_shard)
-    progress = PayloadProgress()
+    is_located = False
     while True:
         try:
-            await reader.read_payload(source, fingerprint, payload, content_key, progress)
-            return payload
+            await reader.read_payload(source, fingerprint, draft, content_key)
+            return draft.get_payload()
         except (IntegrityError, UnavailableError) as error:
             if isinstance(error, InvalidBlobError) or (
                 is_located and (isinstance(error, IntegrityError) or not retries)
@@ -89,10 +104,17 @@ async def _read_payload(
 
 
 async def read_model_payload(
-    session: Session, model: StoredModel, holders: Sequence[int], *, retries: bool = True
+    session: Session,
+    model: StoredModel,
+    holders: Sequence[int],
+    *,
+    retries: bool = True,
+    draft: PayloadDraft | None = None,
 ) -> memoryview:
+    """Without a `draft`, the payload is only in memory."""
+    draft = draft or PayloadDraft(model.blob.header.length, session.buffers)
     content_keys = await session.keyring.wait_for_content_keys(session.ledger, model)
-    read = partial(_read_payload, session, model.blob, holders, model.fingerprint, retries)
+    read = partial(_read_payload, session, model.blob, holders, model.fingerprint, retries, draft)
     # The data connections open while the hash table is read. About half of a shard is in transfer at a time.
     peers = filter(None, get_endpoints(session.ledger.head.config, holders))
     body_bytes = dict.fromkeys(peers, Geometry(model.blob.header).shard_bytes // 2)
@@ -106,7 +128,11 @@ async def _wait_for_height(ledger: LedgerClient, height: int) -> None:
 
 
 async def _read_certified_model(
-    session: Session, located: requests.LocatedRecord, early: EarlyDownload | None, uses_cache: bool
+    session: Session,
+    located: requests.LocatedRecord,
+    draft: PayloadDraft,
+    early: EarlyDownload | None,
+    uses_cache: bool,
 ) -> CertifiedModel:
     """Return the record's model. The session's head is then as new as the record's proof."""
     assert isinstance(located.proof.record, ModelRecord)
@@ -124,13 +150,15 @@ async def _read_certified_model(
         if payload is None and early and early.has_started:
             payload = await early.finish(model)
         elif payload is None:
-            payload = await download_certified_delta(session, manifest, head_read)
+            payload = await download_certified_delta(session, manifest, head_read, draft)
         if payload is None:
-            payload = await read_model_payload(session, model, located.holders)
+            payload = await read_model_payload(session, model, located.holders, draft=draft)
         await head_read
     if not session.model_layout.matches(payload):
         raise IntegrityError(f"the certified model of round {round_number} does not match the adapter spec")
-    if cached is None:
+    if cached is None and draft.is_large:
+        await session.model_cache.save_large_model(ledger.head, model, draft)
+    elif cached is None:
         session.model_cache.save_model(ledger.head, model, payload)
     return CertifiedModel(manifest, located.proof.header, payload)
 
@@ -141,16 +169,18 @@ async def read_model(session: Session, round_number: int, *, uses_cache: bool = 
     Without `uses_cache`, the servers must send it even if the home has it.
     """
     located = await find_certified(session.ledger, round_number, MODEL_MEMBER)
-    return await _read_certified_model(session, located, None, uses_cache)
+    with _open_draft(session, "model", session.definition.model_shape.length) as draft:
+        return await _read_certified_model(session, located, draft, None, uses_cache)
 
 
 async def read_new_model(session: Session, round_number: int) -> CertifiedModel:
     """Return the round's model as soon as it is certified."""
-    async with EarlyDownload(session, round_number).start_at_decision() as early:
-        located = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait=True)
-        if not early.has_started:
-            await early.cancel()
-        return await _read_certified_model(session, located, early, uses_cache=False)
+    with _open_draft(session, "model", session.definition.model_shape.length) as draft:
+        async with EarlyDownload(session, round_number, draft).start_at_decision() as early:
+            located = await find_certified(session.ledger, round_number, MODEL_MEMBER, wait=True)
+            if not early.has_started:
+                await early.cancel()
+            return await _read_certified_model(session, located, draft, early, uses_cache=False)
 
 
 def derive_own_content_keys(session: Session, statement: Statement) -> list[bytes]:
@@ -165,10 +195,10 @@ def derive_own_content_keys(session: Session, statement: Statement) -> list[byte
 
 
 async def _read_update_payload(
-    session: Session, statement: Statement, holders: Sequence[int], retries: bool
+    session: Session, statement: Statement, holders: Sequence[int], retries: bool, draft: PayloadDraft
 ) -> memoryview:
     """A sender derives its own content key from one of its secrets, unless it has lost that secret."""
-    read = partial(_read_payload, session, statement.blob, holders, statement.fingerprint, retries)
+    read = partial(_read_payload, session, statement.blob, holders, statement.fingerprint, retries, draft)
     is_own = statement.member == session.home.name
     if is_own:
         with suppress(InvalidBlobError):
@@ -197,8 +227,9 @@ async def _check_not_erased(ledger: LedgerClient, statement: Statement, ledger_i
 
 
 async def fetch_update(
-    session: Session, round_number: int, member: str, *, retries: bool = True
+    session: Session, round_number: int, member: str, *, retries: bool = True, uses_home: bool = False
 ) -> results.Update:
+    """With `uses_home`, a large or interrupted download has a file in the home."""
     if member == MODEL_MEMBER:
         raise RefusedError("no member has an empty name", "not_found")
     located = await find_certified(session.ledger, round_number, member)
@@ -209,9 +240,15 @@ async def fetch_update(
     is_restricted = is_other_member and not statement.masking
     if is_restricted and (await session.ledger.read_barrier()).config.update_readers != "members":
         raise RefusedError(f"{name!r} may not read updates other than its own")
-    if session.genesis.allows_erasure:
-        await _check_not_erased(session.ledger, statement, located.proof.ledger_index)
-    payload = await _read_update_payload(session, statement, located.holders, retries)
+    length = statement.blob.header.length
+    with (
+        _open_draft(session, "update", length)
+        if uses_home
+        else nullcontext(PayloadDraft(length, session.buffers)) as draft
+    ):
+        if session.genesis.allows_erasure:
+            await _check_not_erased(session.ledger, statement, located.proof.ledger_index)
+        payload = await _read_update_payload(session, statement, located.holders, retries, draft)
     fingerprint, ledger_index = statement.fingerprint.hex(), located.proof.ledger_index
     spec, size = session.definition.spec, statement.blob.header.size
     return results.Update(

@@ -13,7 +13,8 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.statements import Manifest, StoredModel
 from fedvault.ledger.heads import Head
 from fedvault.remote.new_models import download_model, fetch_model_table
-from fedvault.remote.transfers import MIN_TRANSFER_BYTES_PER_SECOND
+from fedvault.remote.payload_drafts import PayloadDraft
+from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND
 from fedvault.runtime.tasks import cancel_tasks, run_without_stage, set_stage, start_tasks
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import describe_blob
@@ -27,8 +28,8 @@ EARLY_STALL_SECONDS = 10.0
 class EarlyDownload:
     """The download of a round's model: as a delta if the round is masked and the home has its parent."""
 
-    def __init__(self, session: Session, round_number: int) -> None:
-        self._session, self._round_number = session, round_number
+    def __init__(self, session: Session, round_number: int, draft: PayloadDraft) -> None:
+        self._session, self._round_number, self._draft = session, round_number, draft
         self._task: asyncio.Task[memoryview | None]
         # The attested model, once its hash table has arrived.
         self._model: StoredModel | None = None
@@ -52,13 +53,17 @@ class EarlyDownload:
         routes = ModelRoutes(session.genesis, head.config, state.absent_aggregators, state.overdue_count)
         if parent is None:
             cipher, table = await self._fetch_table(head)
-            return await download_model(session.downloads, routes, name, cipher, table, session.buffers)
+            return await download_model(
+                session.downloads, routes, name, cipher, table, session.buffers, self._draft
+            )
         from fedvault.remote.model_deltas import DeltaDownload
 
         self._is_delta, round_id = True, session.ledger.get_round_id(self._round_number)
         # If the round has ended and the next one has another width, the reads fail, and the holders send it.
         delta_bits = head.round_config.rounds.delta_bits
-        download = DeltaDownload(session.definition, round_id, delta_bits, parent, session.buffers)
+        download = DeltaDownload(
+            session.definition, round_id, delta_bits, parent, session.buffers, self._draft
+        )
         is_computed = state.round.number > self._round_number
         return await download.run(
             session.downloads, routes, name, partial(self._fetch_table, head), is_computed=is_computed
@@ -74,7 +79,8 @@ class EarlyDownload:
         if parent := await session.model_cache.load_model(state.round.parent.fingerprint):
             # numpy takes 0.1 s to import, and the first touch of the model's pages as long as its arithmetic.
             import_module("fedvault.remote.model_deltas")
-            await asyncio.to_thread(session.buffers.preallocate_buffer, len(parent))
+            if not self._draft.is_large:
+                await asyncio.to_thread(session.buffers.preallocate_buffer, len(parent))
         return parent
 
     async def _download_decided_model(self) -> memoryview | None:
@@ -125,7 +131,7 @@ class EarlyDownload:
         while self._model in (None, certified):
             if self._task.done():
                 return self._task.result()
-            min_bytes = pool.count_received_bytes() + MIN_TRANSFER_BYTES_PER_SECOND * EARLY_STALL_SECONDS
+            min_bytes = pool.count_received_bytes() + MIN_HOLDER_BYTES_PER_SECOND * EARLY_STALL_SECONDS
             await asyncio.wait([self._task], timeout=EARLY_STALL_SECONDS)
             if not self._task.done() and pool.count_received_bytes() < min_bytes:
                 break
@@ -134,7 +140,7 @@ class EarlyDownload:
 
 
 async def download_certified_delta(
-    session: Session, manifest: Manifest, head_read: Awaitable[object]
+    session: Session, manifest: Manifest, head_read: Awaitable[object], draft: PayloadDraft
 ) -> memoryview | None:
     """Return the model of `manifest` if its aggregators still have the delta, and the home has its parent.
 
@@ -154,5 +160,5 @@ async def download_certified_delta(
         return None
     if (parent := await session.model_cache.load_model(manifest.parent)) is None:
         return None
-    async with EarlyDownload(session, manifest.round_number).start_delta(head, parent) as download:
+    async with EarlyDownload(session, manifest.round_number, draft).start_delta(head, parent) as download:
         return await download.finish(manifest.model)

@@ -12,6 +12,7 @@ from fedvault.formats.round_ids import RoundId, split_round_id
 from fedvault.home.outbox import OutboxFile
 from fedvault.home.signing_log import StoredUpdate
 from fedvault.remote.keyring import try_content_keys
+from fedvault.remote.payload_drafts import PayloadDraft
 from fedvault.remote.shard_reader import BlobSource, get_endpoints
 from fedvault.remote.stored_shards import is_blob_lost
 from fedvault.shards.errors import InvalidBlobError
@@ -54,7 +55,9 @@ async def fetch_signed_update(session: Session, stored: StoredUpdate) -> NewUpda
         return None
     source = BlobSource(statement.blob, get_endpoints(config, stored.holders))
     payload = session.buffers.allocate(statement.blob.header.length)
-    read = partial(session.update_reader.read_payload, source, statement.fingerprint, payload)
+    read = partial(
+        session.update_reader.read_payload, source, statement.fingerprint, PayloadDraft.from_buffer(payload)
+    )
     try:
         await try_content_keys(derive_own_content_keys(session, statement), read)
     except InvalidBlobError:

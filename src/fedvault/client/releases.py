@@ -18,6 +18,7 @@ from fedvault.ledger.ancestry import Ancestry
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.runtime.spools import open_spool
 
 
 async def fetch_tags(ledger: LedgerClient, head: Head) -> dict[str, int]:
@@ -119,6 +120,8 @@ async def verify_saved_model(
         await _verify_saved_payload(session, path, round_number)
     else:
         model = await fetch_confirmed_model(session, await session.ledger.read_barrier(), round_number)
-        await asyncio.to_thread(check_saved_model, path, model.payload, spec, model.fingerprint, model.task)
+        await asyncio.to_thread(
+            check_saved_model, path, open_spool(model.payload), spec, model.fingerprint, model.task
+        )
     (summary,) = await list_models(session, round_number, round_number)
     return summary, session.ancestries.get_ancestry(session.ledger.head, round_number)

@@ -21,6 +21,7 @@ from fedvault.formats.state import RoundState
 from fedvault.ledger.ancestry import Ancestry, RevokedInput
 from fedvault.runtime.arguments import check_arguments
 from fedvault.runtime.files import export_files, write_file
+from fedvault.runtime.spools import MemorySpool, Spool, open_spool
 from fedvault.runtime.text import join_names
 from fedvault.shards.fingerprints import compute_fingerprint
 
@@ -41,13 +42,19 @@ def convert_time(time_ms: int | None) -> float | None:
     return None if time_ms is None else time_ms / 1000
 
 
-def _check_unchanged(payload: memoryview, fingerprint: str, size: int | PayloadShape | None) -> None:
-    """A result's `tensors` are writable views of its `payload`. `size` is that of the blob's header."""
-    if compute_fingerprint(payload, size).hex() != fingerprint:
+def _open_unchanged(result: "Model | Update") -> Spool:
+    """A result's `tensors` are writable views of its payload. Without them, a file is read in ranges."""
+    from fedvault.adapters.payload_files import read_fingerprint
+
+    fingerprint, size = result.fingerprint, result.blob_size
+    payload = MemorySpool(result.payload) if "tensors" in vars(result) else open_spool(result.payload)
+    actual = compute_fingerprint(result.payload) if size is None else read_fingerprint(payload, size)
+    if actual.hex() != fingerprint:
         raise InvalidInputError(
             f"the tensors were changed in place, and no longer have the certified fingerprint {fingerprint}; "
             "save before changing them, or change copies"
         )
+    return payload
 
 
 def _decode_payload(spec: AdapterSpec, payload: memoryview, dtype: str) -> "dict[str, Array]":
@@ -434,10 +441,9 @@ class Model:
         from fedvault.adapters.writer import save_adapter
         from fedvault.client.model_card import format_model_card
 
-        _check_unchanged(self.payload, self.fingerprint, self.blob_size)
         save_adapter(
             directory,
-            self.payload,
+            _open_unchanged(self),
             self.spec,
             format_model_card(self),
             format_metadata(self.fingerprint, self.task),
@@ -504,8 +510,9 @@ class Update:
     @check_arguments
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the payload, a safetensors file that only its owner can read."""
-        _check_unchanged(self.payload, self.fingerprint, self.blob_size)
-        _save_private_file(path, self.payload)
+        from fedvault.adapters.payload import iterate_parts
+
+        _save_private_file(path, iterate_parts(_open_unchanged(self)))
 
     def to_json(self) -> dict[str, Any]:
         return Certificate(

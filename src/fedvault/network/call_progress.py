@@ -53,20 +53,20 @@ class PeerRates:
     """The latest period of each of a pool's recent peers. A peer has one vote in the median."""
 
     def __init__(self) -> None:
-        self._periods: dict[str, _Period] = {}
+        self._periods: dict[tuple[str, bytes], _Period] = {}
 
     def start_period(self, peer: "Peer", now: float) -> None:
-        self._periods.pop(peer.address, None)
-        self._periods[peer.address] = _Period(peer, now, peer.body_bytes)
+        self._periods.pop((peer.address, peer.public_key), None)
+        self._periods[peer.address, peer.public_key] = _Period(peer, now, peer.body_bytes)
         if len(self._periods) > MAX_RATE_SAMPLES:
             del self._periods[next(iter(self._periods))]
 
     def end_period(self, peer: "Peer", now: float) -> None:
         """A peer that has refused, or was replaced before its first byte, says nothing about the link."""
-        if period := self._periods.get(peer.address):
+        if period := self._periods.get((peer.address, peer.public_key)):
             period.end_time = now
             if peer.body_bytes == period.start_bytes:
-                del self._periods[peer.address]
+                del self._periods[peer.address, peer.public_key]
 
     def compute_min_rate(self, start_time: float, now: float) -> float:
         """Return the least acceptable rate, from the periods that have not ended before `start_time`."""

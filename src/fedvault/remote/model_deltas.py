@@ -9,7 +9,6 @@ from itertools import starmap
 import numpy as np
 
 from fedvault.errors import FedvaultError
-from fedvault.formats.blobs import get_parts
 from fedvault.formats.config import Endpoint
 from fedvault.formats.definitions import Definition
 from fedvault.formats.masking import DeltaBits
@@ -17,8 +16,10 @@ from fedvault.formats.model_requests import ReadModelDelta
 from fedvault.formats.round_ids import RoundId
 from fedvault.masking.deltas import apply_delta
 from fedvault.remote.new_models import SliceReads, fetch_slices
+from fedvault.remote.payload_drafts import PayloadDraft
 from fedvault.remote.transfers import Transfers, compute_transfer_timeout
 from fedvault.runtime.buffers import BufferPool
+from fedvault.runtime.spools import open_spool
 from fedvault.runtime.tasks import gather_all, start_tasks, wait_for_first
 from fedvault.shards.cipher import BlobCipher, count_encrypted_delta_bytes
 from fedvault.shards.hashes import VerifiedTable
@@ -69,22 +70,25 @@ class DeltaDownload:
         delta_bits: DeltaBits,
         parent: memoryview,
         buffers: BufferPool,
+        draft: PayloadDraft | None = None,
     ):
         self._shape, self._delta_bits = definition.model_shape, delta_bits
-        self._round_id, self._parent, self._buffers = round_id, parent, buffers
-        self._payload, self._has_table = buffers.allocate(len(parent)), asyncio.Event()
+        self._round_id, self._parent, self._buffers = round_id, open_spool(parent), buffers
+        self._draft, self._has_table = draft or PayloadDraft(len(parent), buffers), asyncio.Event()
         self._cipher: BlobCipher
         self._table: VerifiedTable
 
     def _accept_delta(self, index: int, body: memoryview) -> None:
         offsets, delta = self._shape.locate_slice(index), self._cipher.decrypt_delta(index, body)
-        parent_parts, parts = get_parts(self._parent, offsets), get_parts(self._payload, offsets)
+        parent_parts = [self._parent.read_range(item.start, item.stop) for item in offsets]
+        parts = self._draft.get_outputs(index, offsets)
         apply_delta(
             np.frombuffer(parent_parts[0], "<f4"), delta, np.frombuffer(parts[0], "<f4"), self._delta_bits
         )
         # All models of a task have one header.
         parts[1][:] = parent_parts[1]
         self._cipher.verify_slice(self._table.hashes, index, parts)
+        self._draft.keep_slice(index)
 
     async def run(
         self,
@@ -102,11 +106,25 @@ class DeltaDownload:
 
         async def receive_table() -> None:
             self._cipher, self._table = await fetch_table()
+            await self._draft.select_blob(self._cipher, self._table)
             self._has_table.set()
 
         indexes, create_request = range(self._shape.slice_count), partial(ReadModelDelta, self._round_id)
         body_bytes = [count_encrypted_delta_bytes(self._shape, index, self._delta_bits) for index in indexes]
-        reads = SliceReads(create_request, body_bytes, self._accept_delta, self._has_table)
+        reads = SliceReads(
+            create_request,
+            body_bytes,
+            self._accept_delta,
+            self._has_table,
+            kept_slices=self._draft.verified_slices,
+        )
         fetch = fetch_slices if is_computed else partial(fetch_deltas_when_computed, self._round_id)
-        await gather_all([receive_table(), fetch(transfers, routes, receiver, reads, self._buffers)])
-        return self._payload
+
+        async def fetch_missing_deltas() -> None:
+            # Only the table shows which slices an earlier download has left.
+            if self._draft.has_adopted_file:
+                await self._has_table.wait()
+            await fetch(transfers, routes, receiver, reads, self._buffers)
+
+        await gather_all([receive_table(), fetch_missing_deltas()])
+        return self._draft.get_payload()

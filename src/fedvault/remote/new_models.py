@@ -2,13 +2,12 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable, Mapping, Sequence
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.errors import FedvaultError, IntegrityError
-from fedvault.formats.blobs import get_parts
 from fedvault.formats.config import Endpoint
 from fedvault.formats.encoding import Tag
 from fedvault.formats.genesis import Genesis
@@ -18,7 +17,8 @@ from fedvault.formats.statements import StoredModel
 from fedvault.ledger.authorization import check_aggregator_signatures
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head
-from fedvault.remote.transfers import Transfers, compute_transfer_timeout
+from fedvault.remote.payload_drafts import PayloadDraft
+from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, Transfers, compute_transfer_timeout
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.tasks import gather_all
 from fedvault.shards.cipher import BlobCipher
@@ -145,7 +145,7 @@ class SliceReads(NamedTuple):
     """How to read the slices of a model in one form: whole, or as deltas.
 
     `accept(index, body)` verifies a body and writes its slice, or raises IntegrityError. It needs the hash
-    table, and so is called only once `has_table` is set.
+    table, and so is called only once `has_table` is set. The `kept_slices` are not read.
     """
 
     create_request: Callable[[int], ReadModelSlice]
@@ -153,13 +153,14 @@ class SliceReads(NamedTuple):
     accept: Callable[[int, memoryview], None]
     has_table: asyncio.Event
     is_lagging: Callable[[Endpoint], bool] = lambda _: False
+    kept_slices: Collection[int] = ()
 
 
 async def fetch_slices(
     transfers: Transfers, routes: ModelRoutes, receiver: str, reads: SliceReads, buffers: BufferPool
 ) -> None:
     """Return once `reads` has accepted each slice; raise FedvaultError."""
-    verified, size = set[int](), max(reads.body_bytes)
+    verified, size = set(reads.kept_slices), max(reads.body_bytes)
     # The last body to be released is used next, so that few pages are ever touched.
     memory = buffers.allocate(routes.max_concurrent_reads * size)
     idle_bodies = [memory[offset : offset + size] for offset in range(0, len(memory), size)]
@@ -181,8 +182,14 @@ async def fetch_slices(
         # Only a hedge can find no idle body.
         body, is_early = idle_bodies.pop() if idle_bodies else memoryview(bytearray(size)), False
         try:
-            request = reads.create_request(index)
-            await read_body(transfers, source.peer, request, body[: reads.body_bytes[index]])
+            await transfers.pool.call(
+                source.peer,
+                reads.create_request(index),
+                None,
+                into=body[: reads.body_bytes[index]],
+                timeout=compute_transfer_timeout(reads.body_bytes[index]),
+                min_byte_rate=MIN_HOLDER_BYTES_PER_SECOND,
+            )
             if is_early := not reads.has_table.is_set():
                 return source, body
             accept_body(index, source, body)
@@ -235,16 +242,23 @@ async def download_model(
     cipher: BlobCipher,
     table: VerifiedTable,
     buffers: BufferPool,
+    draft: PayloadDraft | None = None,
 ) -> memoryview:
     """Return the payload whose slice hashes `table` has; raise FedvaultError."""
-    geometry, payload, has_table = cipher.geometry, buffers.allocate(cipher.header.length), asyncio.Event()
+    geometry, has_table = cipher.geometry, asyncio.Event()
+    output = draft or PayloadDraft(cipher.header.length, buffers)
+    await output.select_blob(cipher, table)
     has_table.set()
 
     def accept_slice(index: int, body: memoryview) -> None:
-        parts = get_parts(payload, geometry.locate_plaintext(index))
+        parts = output.get_outputs(index, geometry.locate_plaintext(index))
         cipher.decrypt_stripe(table.hashes, index, geometry.split_chunks(body), parts)
+        output.keep_slice(index)
 
     body_bytes = [geometry.data_shards * geometry.chunk_bytes] * geometry.stripe_count
-    reads = SliceReads(partial(ReadModelSlice, cipher.header.round_id), body_bytes, accept_slice, has_table)
+    create_request = partial(ReadModelSlice, cipher.header.round_id)
+    reads = SliceReads(
+        create_request, body_bytes, accept_slice, has_table, kept_slices=output.verified_slices
+    )
     await fetch_slices(transfers, routes, receiver, reads, buffers)
-    return payload
+    return output.get_payload()

@@ -3,13 +3,15 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
+from itertools import groupby
 from typing import Any, NoReturn, TypeVar
 
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
-from fedvault.formats.blobs import Blob, BlobHeader, get_parts
+from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.state import BlobEntry
+from fedvault.remote.payload_drafts import PayloadDraft
 from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, Transfers, compute_transfer_timeout
 from fedvault.runtime.tasks import gather_all
 from fedvault.shards.cipher import BlobCipher
@@ -61,14 +63,6 @@ class BlobSource:
 
     def is_holder(self, source: Source) -> bool:
         return source not in self.spare_sources or source.peer == self.holders[source.part]
-
-
-@dataclass(slots=True)
-class PayloadProgress:
-    """What the attempts to fill one payload have done. It `has_started` once chunks were requested."""
-
-    has_started: bool = False
-    decoded_stripes: set[int] = field(default_factory=set)
 
 
 class ShardReader:
@@ -260,36 +254,37 @@ class ShardReader:
         await gather_all(read_remaining() for _ in windows[:WINDOWS_IN_FLIGHT])
 
     async def read_payload(
-        self,
-        blob_source: BlobSource,
-        fingerprint: bytes,
-        payload: memoryview,
-        content_key: bytes,
-        progress: PayloadProgress | None = None,
+        self, blob_source: BlobSource, fingerprint: bytes, draft: PayloadDraft, content_key: bytes
     ) -> None:
-        """Fill `payload` with the bytes that have `fingerprint`; raise InvalidBlobError if there are none.
+        """Fill `draft` with the bytes that have `fingerprint`; raise InvalidBlobError if there are none.
 
-        A call with the `progress` of a failed one reads only the missing stripes, one in each request.
+        Only the slices that it lacks are read.
         """
-        header, progress = blob_source.blob.header, progress or PayloadProgress()
+        header, table = blob_source.blob.header, await self.read_table(blob_source)
         cipher = BlobCipher(self._consortium_id, header, content_key)
+        geometry = cipher.geometry
 
         async def decode_window(shards: list[VerifiedShard]) -> None:
             decode_stripes(
-                cipher, shards, lambda stripe: get_parts(payload, cipher.geometry.locate_plaintext(stripe))
+                cipher, shards, lambda stripe: draft.get_outputs(stripe, geometry.locate_plaintext(stripe))
             )
-            progress.decoded_stripes.update(shards[0].stripes)
+            for stripe in shards[0].stripes:
+                draft.keep_slice(stripe)
 
-        stripes = cipher.geometry.stripes
-        if progress.has_started:
-            windows = [range(item, item + 1) for item in stripes if item not in progress.decoded_stripes]
-        else:
-            windows = self.list_windows(header, stripes)
         if not isinstance(header.size, int):
-            cipher.verify_fingerprint((await self.read_table(blob_source)).hashes, fingerprint)
-        progress.has_started = True
+            cipher.verify_fingerprint(table.hashes, fingerprint)
+        await draft.select_blob(cipher, table)
+        runs = [
+            [*run]
+            for is_kept, run in groupby(geometry.stripes, draft.verified_slices.__contains__)
+            if not is_kept
+        ]
+        windows = [item for run in runs for item in self.list_windows(header, range(run[0], run[-1] + 1))]
         await self._read_each_window(blob_source, windows, decode_window)
-        if isinstance(header.size, int) and compute_fingerprint(payload, header.size) != fingerprint:
+        if (
+            isinstance(header.size, int)
+            and compute_fingerprint(draft.get_payload(), header.size) != fingerprint
+        ):
             raise InvalidBlobError(f"{describe_blob(header)} does not match its certified fingerprint")
 
 

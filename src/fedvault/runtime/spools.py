@@ -1,5 +1,6 @@
 """Byte arrays that are in memory while they are small, and otherwise in a file."""
 
+import mmap
 import os
 import tempfile
 import weakref
@@ -8,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from fedvault.errors import InvalidInputError
+from fedvault.formats.encoding import Buffer
 from fedvault.runtime.buffers import BufferPool
 
 # A submission has four spools: the update, its parent, its pair masks and its shards.
@@ -21,6 +23,13 @@ class Spool:
 
     def __len__(self) -> int:
         return self.length
+
+    def __getitem__(self, offsets: slice) -> memoryview:
+        return self.read_range(*offsets.indices(self.length)[:2])
+
+    def write_bytes(self, start: int, data: memoryview) -> None:
+        with self.write_range(start, start + len(data)) as output:
+            output[:] = data
 
     def read_range(self, start: int, end: int) -> memoryview:
         """Return the bytes from `start` to `end`, which the caller must not change."""
@@ -68,11 +77,37 @@ class FileSpool(Spool):
     @contextmanager
     def write_range(self, start: int, end: int) -> Iterator[memoryview]:
         yield (data := memoryview(bytearray(end - start)))
+        self.write_bytes(start, data)
+
+    def write_bytes(self, start: int, data: memoryview) -> None:
+        end = start + len(data)
         try:
             while data:
                 data = data[os.pwrite(self.descriptor, data, self._offset + end - len(data)) :]
         except OSError as error:
             raise InvalidInputError(f"cannot write to {self.path}: {error}") from error
+
+
+class _MappedFile(mmap.mmap):
+    spool: FileSpool
+
+
+def map_spool(spool: Spool) -> memoryview:
+    """Return a writable view. That of a file is private, and only the pages that are used take memory."""
+    if isinstance(spool, MemorySpool):
+        return spool.buffer
+    assert isinstance(spool, FileSpool)
+    mapping = _MappedFile(spool.descriptor, spool.length, flags=mmap.MAP_PRIVATE)
+    mapping.spool = spool
+    return memoryview(mapping)
+
+
+def open_spool(payload: Buffer) -> Spool:
+    """Return `payload`, or if it is a whole result of `map_spool`, its file without the view's changes."""
+    view = memoryview(payload)
+    if isinstance(view.obj, _MappedFile) and view.nbytes == len(view.obj):
+        return view.obj.spool
+    return MemorySpool(view)
 
 
 def create_spool(length: int, buffers: BufferPool, directory: Path) -> Spool:

@@ -61,7 +61,7 @@ def run_download(computed_seconds, table_seconds, liar_indexes=(), slow_indexes=
         await asyncio.sleep(table_seconds)
         return cipher, table
 
-    download = DeltaDownload(genesis.get_definition(genesis.config), 1, parent, BufferPool(0))
+    download = DeltaDownload(genesis.get_definition(genesis.config), 1, 16, parent, BufferPool(0))
     transfers, routes = Transfers(Pool(), read_clock=read_loop_time), ModelRoutes(genesis, genesis.config, ())
     payload, seconds = run_in_virtual_time(
         download.run(transfers, routes, "member-00", fetch_table, is_computed=False)

@@ -18,10 +18,10 @@ DOWNLOAD_SECONDS = 100
     [
         (0, (b"from the holders", 1 + early_downloads.EARLY_STALL_SECONDS)),
         (1000, (b"from the holders", 1 + early_downloads.EARLY_STALL_SECONDS)),
-        (200_000, (b"from the relays", DOWNLOAD_SECONDS)),
+        (10_000, (b"from the relays", DOWNLOAD_SECONDS)),
     ],
 )
-def test_holders_replace_an_early_download_only_if_it_stalls(monkeypatch, byte_rate, expected):
+def test_holders_replace_an_early_download_only_if_it_stalls(monkeypatch, tmp_path, byte_rate, expected):
     consortium = Consortium()
     ledger = consortium.create_ledger()
     consortium.commit(
@@ -33,6 +33,7 @@ def test_holders_replace_an_early_download_only_if_it_stalls(monkeypatch, byte_r
     session = mock.AsyncMock(genesis=consortium.genesis, model_layout=SimpleNamespace(matches=bool))
     session.ledger.head = session.ledger.wait_for_head.return_value = ledger.head
     session.ledger.get_round_id, session.model_cache, session.outcomes = int, mock.Mock(), mock.Mock()
+    session.home.directory, session.definition = tmp_path, consortium.genesis
     session.pool.count_received_bytes = lambda: byte_rate * read_loop_time()
     session.keyring.wait_for_model_cipher.return_value = mock.Mock()
 

@@ -11,6 +11,7 @@ from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blobs import SEGMENT_ELEMENTS, BlobHeader, Code, PayloadShape
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.state import BlobEntry
+from fedvault.remote import shard_reader
 from fedvault.remote.shard_reader import ShardReader
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.buffers import BufferPool
@@ -30,7 +31,7 @@ def create_payload(shape):
 
 
 def read_payload(monkeypatch, shape, max_stripes=1000):
-    """In each attempt, the holders' connections are reset after `max_stripes` stripes."""
+    """In each attempt, the holders fail after `max_stripes` stripes."""
     header, payload = BlobHeader(1, MEMBER, shape, Code(2, 1)), create_payload(shape)
     blob, table, shards = encode_blob(GENESIS.consortium_id, header, payload)
     chunk_bytes, sent_stripes = Geometry(header).chunk_bytes, set()
@@ -41,7 +42,7 @@ def read_payload(monkeypatch, shape, max_stripes=1000):
         stripes = range(request.first_stripe, request.first_stripe + request.stripe_count)
         if len(sent_stripes.union(stripes)) > max_stripes:
             await asyncio.sleep(1)
-            raise UnavailableError("the connection was reset")
+            raise UnavailableError("the holder is down")
         sent_stripes.update(stripes)
         into[:] = shards[request.shard_index][stripes.start * chunk_bytes : stripes.stop * chunk_bytes]
         return b""
@@ -85,6 +86,7 @@ def test_update_of_any_shape_is_read_and_saved_but_has_no_tensors(monkeypatch, t
 
 def test_retries_continue_a_read_that_no_attempt_can_finish(monkeypatch):
     shape = PayloadShape(100, 8 * SEGMENT_ELEMENTS, 2)
+    monkeypatch.setattr(shard_reader, "MAX_WINDOW_BYTES", 5 * SEGMENT_ELEMENTS)
     assert read_payload(monkeypatch, shape, max_stripes=3) == create_payload(shape)
 
 

@@ -14,6 +14,7 @@ from fedvault.formats.encoding import Buffer
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.statements import StoredModel
 from fedvault.remote.keyring import try_content_keys
+from fedvault.remote.payload_drafts import PayloadDraft
 from fedvault.remote.shard_reader import BlobSource, ShardReader, get_endpoints
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator.blob_reads import BlobRead, find_peers, update_holders
@@ -79,7 +80,10 @@ class ParentLoader:
         reader = ShardReader(context.downloads, context.home.genesis.consortium_id)
         payload = allocate_buffer(context.definition.model_shape.length)
         content_keys = await context.keyring.wait_for_content_keys(context.ledger, model)
-        await try_content_keys(content_keys, partial(reader.read_payload, source, model.fingerprint, payload))
+        await try_content_keys(
+            content_keys,
+            partial(reader.read_payload, source, model.fingerprint, PayloadDraft.from_buffer(payload)),
+        )
         return payload
 
     async def _restore_slice(self, index: int, cipher: BlobCipher, table: VerifiedTable) -> None:
