@@ -59,7 +59,8 @@ async def run_command(cluster, options, expected_bytes, *arguments, member="memb
             process.kill()
             process.wait()
         print(
-            f"{' '.join(map(str, arguments[:2]))[:24]}: status {process.returncode}, {time.monotonic() - start_time:.1f} s, "
+            f"{' '.join(map(str, arguments[:2]))[:24]}: status {process.returncode}, "
+            f"{time.monotonic() - start_time:.1f} s, "
             f"{relay.reset_count} resets, {relay.byte_counts.total() / expected_bytes:.3f} times "
             f"{expected_bytes / 1e6:.0f} MB, peak {peak:.0f} MB",
             flush=True,

@@ -159,7 +159,7 @@ async def _read_certified_model(
     if cached is None and draft.is_large:
         await session.model_cache.save_large_model(ledger.head, model, draft)
     elif cached is None:
-        session.model_cache.save_model(ledger.head, model, payload)
+        session.model_cache.save_model(ledger.head, model, payload, draft.copy)
     return CertifiedModel(manifest, located.proof.header, payload)
 
 

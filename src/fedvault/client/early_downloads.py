@@ -15,7 +15,7 @@ from fedvault.ledger.heads import Head
 from fedvault.remote.new_models import download_model, fetch_model_table
 from fedvault.remote.payload_drafts import PayloadDraft
 from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND
-from fedvault.runtime.tasks import cancel_tasks, run_without_stage, set_stage, start_tasks
+from fedvault.runtime.tasks import cancel_tasks, run_without_stage, set_stage, start_tasks, wait_uninterrupted
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.hashes import VerifiedTable
@@ -79,8 +79,7 @@ class EarlyDownload:
         if parent := await session.model_cache.load_model(state.round.parent.fingerprint):
             # numpy takes 0.1 s to import, and the first touch of the model's pages as long as its arithmetic.
             import_module("fedvault.remote.model_deltas")
-            if not self._draft.is_large:
-                await asyncio.to_thread(session.buffers.preallocate_buffer, len(parent))
+            await wait_uninterrupted(asyncio.ensure_future(asyncio.to_thread(self._draft.allocate_buffers)))
         return parent
 
     async def _download_decided_model(self) -> memoryview | None:

@@ -129,13 +129,15 @@ class ModelCache:
             and self._member in head.config.trainers
         )
 
-    def save_model(self, head: Head, model: StoredModel, payload: memoryview) -> None:
+    def save_model(
+        self, head: Head, model: StoredModel, payload: memoryview, copy: memoryview | None = None
+    ) -> None:
         """Keep `payload` if the member trains from it at `head`. The caller may change it after this call.
 
-        A thread writes the file. The client waits for that when it closes.
+        Nothing else may use `copy`. A thread writes the file. The client waits for that when it closes.
         """
         if self._is_parent(head, model):
-            self._unwritten = model.fingerprint, self._copy_payload(payload)
+            self._unwritten = model.fingerprint, copy or self._copy_payload(payload)
             if self._write is None:
                 self._start_write(set(head.config.task_names) - {self._task})
 

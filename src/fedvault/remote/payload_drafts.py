@@ -15,7 +15,7 @@ from fedvault.errors import FedvaultError, IntegrityError
 from fedvault.formats.blobs import get_parts
 from fedvault.formats.encoding import Buffer
 from fedvault.runtime import spools
-from fedvault.runtime.buffers import BufferPool
+from fedvault.runtime.buffers import BufferPool, map_pages
 from fedvault.runtime.files import create_directory, inherit_owner
 from fedvault.runtime.tasks import wait_uninterrupted
 from fedvault.shards.cipher import BlobCipher
@@ -75,6 +75,8 @@ class PayloadDraft:
         self.has_adopted_file = self._file is not None
         self._table: VerifiedTable | None = None
         self._storage: spools.Spool | None = None
+        # After `allocate_buffers`: a second buffer with every verified slice, for the home's cache.
+        self.copy: memoryview | None = None
         # By slice: the offsets and the buffers that `get_outputs` has returned.
         self._outputs: dict[int, tuple[Sequence[range], list[memoryview]]] = {}
         # Of a payload in memory: the parts that the file lacks, and the one thread that uses the file.
@@ -87,6 +89,14 @@ class PayloadDraft:
         draft = cls(len(buffer), BufferPool(0))
         draft._storage = spools.MemorySpool(buffer)
         return draft
+
+    def allocate_buffers(self) -> None:
+        """Call in a thread, before the download. The first touch of a page costs as much as filling it."""
+        if not (self.is_large or self.has_adopted_file or self._storage is not None):
+            payload, self.copy = (self._buffers.allocate(self._length) for _ in range(2))
+            for buffer in (payload, self.copy):
+                map_pages(buffer)
+            self._storage = spools.MemorySpool(payload)
 
     def _open_storage(self) -> spools.Spool:
         if self._storage is None and self.is_large and self._prefix:
@@ -147,6 +157,8 @@ class PayloadDraft:
     def keep_slice(self, index: int) -> None:
         """Raise InvalidInputError if the file of a large payload cannot be written."""
         parts = list(zip(*self._outputs.pop(index), strict=True))
+        if self.copy is not None:
+            _write_parts(spools.MemorySpool(self.copy), parts)
         if self.is_large:
             _write_parts(self._open_storage(), parts)
         elif self._prefix:

@@ -43,6 +43,10 @@ def release_freed_memory() -> None:
         malloc_trim(0)
 
 
+def map_pages(buffer: memoryview) -> None:
+    buffer[:: mmap.PAGESIZE] = bytes(len(buffer[:: mmap.PAGESIZE]))
+
+
 class BufferPool:
     """A pool of aligned buffers.
 
@@ -98,8 +102,7 @@ class BufferPool:
 
     def preallocate_buffer(self, size: int) -> None:
         """Make sure that the next `allocate(size)` finds an idle buffer whose pages are already mapped."""
-        buffer = self.allocate(size)
-        buffer[:: mmap.PAGESIZE] = bytes(len(buffer[:: mmap.PAGESIZE]))
+        map_pages(self.allocate(size))
 
     def _release(self, memory: mmap.mmap) -> None:
         with self._lock:
