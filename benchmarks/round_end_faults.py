@@ -97,10 +97,14 @@ def main():
     aggregation = {"privacy": "masked", "inspectors": INSPECTORS}
     with tempfile.TemporaryDirectory() as name:
         layout = write_sliced_layout(Path(name), options.members)
-        with run_cluster(Path(name, "cluster"), options.members, layout=layout, aggregation=aggregation) as cluster:
+        with run_cluster(
+            Path(name, "cluster"), options.members, layout=layout, aggregation=aggregation
+        ) as cluster:
             cluster.run_round()
             for fault in options.faults:
-                times = run_round(cluster, fault, options.at == "decision", signal.Signals[f"SIG{options.signal}"])
+                times = run_round(
+                    cluster, fault, options.at == "decision", signal.Signals[f"SIG{options.signal}"]
+                )
                 print(fault, *(f"{step} {seconds:.2f}" for step, seconds in times.items()), flush=True)
 
 

@@ -72,6 +72,8 @@ class Upload:
     `send(node, shard_index)` transfers one shard. `receipts` persists across calls of `complete`.
 
     If the nodes pull their shards from elsewhere, `uses_own_link` is False, and all are asked at once.
+    The default holders are then asked first, because they have begun to read. One that has failed or was
+    slow is hedged at once.
     A transfer is hedged `wait_seconds` later than otherwise.
 
     A node's refusal proves nothing, so it only starts `check_refusal` beside the transfers. That ends the
@@ -207,8 +209,18 @@ class Upload:
 
         return sorted(default_ranking, key=get_rank)
 
+    def _list_early_readers(self, config: Config, default_holders: list[int]) -> dict[int, bool]:
+        """Return the nodes that pull their shard before the request, and whether to hedge each at once."""
+        health, now, nodes = self.transfers.health, asyncio.get_running_loop().time(), config.nodes
+        return {
+            node_id: health.is_suspect(nodes[node_id].endpoint, now)
+            or health.is_slow(nodes[node_id].endpoint, now)
+            for node_id in default_holders
+            if not self.uses_own_link and config.node_owners[node_id].name not in self._avoided_members
+        }
+
     def plan_holders(self, config: Config) -> list[int]:
-        """Return the nodes that an upload asks first if it starts now."""
+        """Return the holders that this process expects if the upload starts now."""
         header = self.blob.header
         ranking = rank_upload_nodes(config, self.consortium_id, header.round_id, header.member)
         return select_nodes(
@@ -315,9 +327,10 @@ class Upload:
         size = Geometry(header).shard_bytes
         ranking = rank_upload_nodes(config, self.consortium_id, header.round_id, header.member)
         default_holders = select_nodes(config, self.storage, (), ranking, header.code.shard_count)
-        list_sources = partial(
-            self._list_sources, config, self._rank_candidates(config, ranking), default_holders
-        )
+        ranking = self._rank_candidates(config, ranking)
+        early_readers = self._list_early_readers(config, default_holders)
+        ranking.sort(key=lambda node_id: node_id not in early_readers)
+        list_sources = partial(self._list_sources, config, ranking, default_holders)
         job = Job(
             header.code.shard_count - len(self.receipts),
             size,
@@ -325,6 +338,7 @@ class Upload:
             uses_link=self.uses_own_link,
             wait_seconds=self.wait_seconds,
             slack_round_trips=SLOW_START_ROUND_TRIPS,
+            is_withdrawn=lambda source: early_readers.get(_get_node_id(source), False),
         )
         await wait_for_first(
             self.transfers.run_job(job, partial(self._store_shard, config), record_error),

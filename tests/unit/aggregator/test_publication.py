@@ -1,5 +1,7 @@
 """The upload of a model by an aggregator that gets no further report from its peers."""
 
+import time
+
 import pytest
 
 from fedvault.errors import RefusedError, UnavailableError
@@ -13,6 +15,15 @@ def test_publisher_without_approvals_returns_to_the_default_holders():
     config, default_receipts = current.head.config, current.consortium.create_model(current.head).receipts
     for node in config.node_owners[default_receipts[0].node_id].storage_nodes:
         current.uploads.record_failure(node.endpoint)
+    call_node, failed_endpoints = current.call, set()
+
+    async def fail_once(endpoint, *arguments, **options):
+        if current.uploads.health.has_failed(endpoint, time.monotonic()) and endpoint not in failed_endpoints:
+            failed_endpoints.add(endpoint)
+            raise UnavailableError("the connection was reset")
+        return await call_node(endpoint, *arguments, **options)
+
+    current.call = fail_once
     current.certify_model()
     assert current.ledger.head.block.records[0].receipts == default_receipts
 

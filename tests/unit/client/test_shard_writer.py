@@ -92,13 +92,30 @@ def test_aggregators_ask_each_holder_for_the_same_shard(suspect_count):
     second.round_trips.update({endpoint: 1 - seconds for endpoint, seconds in first.round_trips.items()})
 
     async def request_pulls():
-        for node_id in second.select_holders("")[:suspect_count]:
+        for node_id in (suspects := second.select_holders("")[:suspect_count]):
             second.transfers.record_failure(second.config.nodes[node_id].endpoint)
-        for uploader in (first, second):
-            await uploader.upload_blob(create_transfer(), "", uses_own_link=False)
+        await first.upload_blob(create_transfer(), "", uses_own_link=False)
+        await second.upload_blob(create_transfer(suspects), "", uses_own_link=False)
 
     run_in_virtual_time(request_pulls())
     assert len(set(first.receipts) - set(second.receipts)) == suspect_count
+
+
+@pytest.mark.parametrize(("is_silent", "max_seconds"), [(False, 0.11), (True, 0.56)])
+def test_suspect_default_holder_of_a_model_competes_with_its_substitute(is_silent, max_seconds):
+    """A default holder has read its shard before the request, and a substitute starts with it."""
+    uploader = Uploader()
+    suspect, *_ = default_holders = uploader.select_holders("")
+
+    def transfer(node_id):
+        return create_transfer([suspect] * is_silent, 0.1 if node_id in default_holders else 0.5)(node_id)
+
+    async def request_pulls():
+        uploader.transfers.record_failure(uploader.config.nodes[suspect].endpoint)
+        await uploader.upload_blob(transfer, "", uses_own_link=False)
+
+    assert run_in_virtual_time(request_pulls())[1] < max_seconds
+    assert (suspect in (receipt.node_id for receipt in uploader.receipts)) != is_silent
 
 
 @pytest.mark.parametrize("distant_region_count", [1, 2, 4])
