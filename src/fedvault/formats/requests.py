@@ -190,10 +190,13 @@ class LocatedRecord(Struct, frozen=True):
     """A record's proof, with the holders of its blob.
 
     `holders` are the blob's current holders. They are a hint: the shard root verifies what they send.
+    The record that has ended the task's latest round comes with the `state` of the proof's anchor, which
+    saves every trainer a request.
     """
 
     proof: RecordProof
     holders: Annotated[tuple[Unsigned, ...], Meta(max_length=64)]
+    state: State | None = None
 
 
 class GetRecord(Struct, frozen=True, tag="get_record"):

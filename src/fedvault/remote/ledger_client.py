@@ -463,12 +463,18 @@ class LedgerClient:
             _require(
                 isinstance(record, expected[0]) and get_record_subject(record) == (round_id, expected[1])
             )
+            if located.state:
+                proofs.verify_state(located.proof.anchor.commit.header, located.state)
 
         located: requests.LocatedRecord = await self._fetch(
             lambda wait_ms: requests.FindRecord(round_id, member, self.verifier.epoch, wait_ms),
             requests.LocatedRecord,
             verify,
         )
+        if located.state:
+            # A concurrent request can advance the epoch, which outdates this proof.
+            with suppress(IntegrityError):
+                await self._adopt_head(requests.HeadProof(located.proof.anchor, located.state))
         record, nodes, hints = located.proof.record, self.head.config.nodes, dict(enumerate(located.holders))
         assert isinstance(record, UpdateRecord | ModelRecord)
         holders = tuple(

@@ -130,7 +130,11 @@ class LedgerQueries:
         if ledger_index is None:
             return None
         proof = prover.create_record_proof(ledger, ledger_index, request.epoch)
-        return requests.LocatedRecord(proof, entry.holders if entry else ())
+        current = ledger.head.state.current_rounds.get(request.task)
+        is_latest = request.member == MODEL_MEMBER and current and current.number == round_number + 1
+        return requests.LocatedRecord(
+            proof, entry.holders if entry else (), ledger.head.state if is_latest else None
+        )
 
     def _find_conflict(self, ledger_index: int) -> str | None:
         ledger = self.ledger
