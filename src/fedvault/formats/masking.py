@@ -22,9 +22,9 @@ MAX_ATTEMPT = 63
 DELTA_ROW_ELEMENTS = 256
 
 DeltaBits: TypeAlias = Literal[8, 16]
-# 8 bits halve each member's download of a model, and round its change by about 0.5% instead of 0.004%. They
-# are off because values far below the largest of their row then stop changing. Use them for adapters whose
-# trainers wait for slow links (journal/2380).
+# 8 bits halve each member's download of a model, and round its change by about 0.6% instead of 0.005%. They
+# are off because a change far below the largest of its row is then lost. Use them for adapters whose trainers
+# wait for slow links (journal/2380).
 DEFAULT_DELTA_BITS: DeltaBits = 16
 
 Norm: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_NORM)]
