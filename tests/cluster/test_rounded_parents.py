@@ -34,5 +34,6 @@ def test_rounding_raises_no_floating_point_error(cluster):
     ones = {name: np.ones_like(values) for name, values in parent.tensors.items()}
     with np.errstate(all="raise"):
         check_changed(ones, small)
-        check_rounded_parent(parent.spec, build_payload(ones, parent.spec), small)
+        payloads = (build_payload(tensors, parent.spec) for tensors in (ones, small))
+        check_rounded_parent(parent.spec, *payloads, ["float16", "bfloat16"])
         client.submit_update(small, parent=parent, timeout=TIMEOUT)

@@ -8,13 +8,12 @@ import threading
 import time
 from collections.abc import Callable, Coroutine, Mapping
 from concurrent.futures import CancelledError, Future
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from contextvars import ContextVar
 from pathlib import Path
 from typing import Annotated, Any, ParamSpec, Self, TypeVar
 
 from msgspec import Meta
-from msgspec.structs import replace
 
 from fedvault.client import (
     audit_results,
@@ -36,7 +35,7 @@ from fedvault.client.pending_updates import read_pending_update
 from fedvault.client.session import Session
 from fedvault.client.stage_log import run_with_stage_log
 from fedvault.client.unchecked_submission import submit_unchecked_update
-from fedvault.client.updates import NewUpdate, Origin, list_version_1_fingerprints
+from fedvault.client.updates import NewUpdate, Origin
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.config import Positive
 from fedvault.formats.encoding import Unsigned
@@ -51,7 +50,6 @@ from fedvault.runtime.arguments import Adapter, RoundNumber, TorchModule, check_
 from fedvault.runtime.dates import Date, convert_date
 from fedvault.runtime.loop import FallbackExecutor, create_event_loop
 from fedvault.runtime.tasks import cancel_tasks
-from fedvault.shards.fingerprints import compute_fingerprint
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -230,24 +228,6 @@ class Client:
             _caller_exit.reset(token)
             caller_exit.set_result(None)
 
-    def _read_parent(
-        self, parent: Adapter | results.Model | None
-    ) -> tuple[tuple[bytes, ...], memoryview | None]:
-        """Return the fingerprints of `parent`, and its payload unless that was changed in place."""
-        from fedvault.adapters.reader import build_payload
-
-        if parent is None:
-            return (), None
-        if isinstance(parent, results.Model):
-            fingerprint = bytes.fromhex(parent.fingerprint)
-            is_unchanged = compute_fingerprint(parent.payload, parent.blob_size) == fingerprint
-            return (fingerprint,), parent.payload if is_unchanged else None
-        definition = self.session.definition
-        buffer = self.session.buffers.allocate(definition.model_shape.length)
-        payload = build_payload(parent, replace(definition.spec, dtype="float32"), output=buffer)
-        earlier = list_version_1_fingerprints(self.session.genesis, payload)
-        return (compute_fingerprint(payload), *earlier), payload
-
     @check_arguments
     def submit_update(
         self,
@@ -270,7 +250,8 @@ class Client:
         `skip_checks` signs and sends what the client would refuse; a second update then becomes evidence.
         `reference`, such as the id of a data set, is signed with the update. Every organization can read it.
         """
-        from fedvault.adapters.reader import build_payload
+        from fedvault.adapters.reader import open_payload
+        from fedvault.client.update_inputs import copy_payload, read_parent
 
         if (round_number is None) == (parent is None):
             raise InvalidInputError("expected exactly one of round_number and parent")
@@ -282,17 +263,18 @@ class Client:
         start_time = time.monotonic()
         self.run(session.connect_holders(round_number), timeout)
         elapsed_seconds = time.monotonic() - start_time
-        spec = session.definition.spec
-        buffer = session.buffers.allocate(session.definition.update_length)
-        try:
-            parents, parent_payload = self._read_parent(parent)
-            payload = build_payload(adapter, spec, skip_checks=skip_checks, output=buffer)
-        except InvalidInputError as error:
-            raise InvalidInputError(f"{error}{tasks.describe_task_selection(session.ledger.head)}") from error
-        parent_task = task_selection.find_parent_task(parent)
-        origin = Origin(round_number, parents, parent_task, reference, max_round, parent_payload)
-        update = NewUpdate(genesis, payload, origin)
-        return self._run_submission(update, timeout, elapsed_seconds, skip_checks=skip_checks)
+        with ExitStack() as stack:
+            try:
+                parents, parent_payload = read_parent(session, parent)
+                reader = open_payload(adapter, session.definition.spec, skip_checks=skip_checks)
+                payload, slice_hashes = stack.enter_context(copy_payload(session, reader))
+            except InvalidInputError as error:
+                advice = tasks.describe_task_selection(session.ledger.head)
+                raise InvalidInputError(f"{error}{advice}") from error
+            parent_task = task_selection.find_parent_task(parent)
+            origin = Origin(round_number, parents, parent_task, reference, max_round, parent_payload)
+            update = NewUpdate(genesis, payload, origin, slice_hashes)
+            return self._run_submission(update, timeout, elapsed_seconds, skip_checks=skip_checks)
 
     def _run_submission(
         self, update: NewUpdate, timeout: float | None, elapsed_seconds: float, *, skip_checks: bool = False
@@ -312,6 +294,8 @@ class Client:
 
         A restarted process calls this before it trains. It raises the errors of `submit_update`.
         """
+        from fedvault.client.update_inputs import read_parent
+
         if parent.task != self.task:
             raise InvalidInputError(f"parent is of the task {parent.task!r}, expected {self.task!r}")
         round_id, fingerprint = (
@@ -322,7 +306,10 @@ class Client:
         convert_pending_directory(self.home, round_id, fingerprint)
         if (update := read_pending_update(self.session, round_id, fingerprint, None)) is None:
             return None
-        update.origin = dataclasses.replace(update.origin, parent_payload=self._read_parent(parent)[1])
+        self.run(self.session.open_task(), timeout)
+        update.origin = dataclasses.replace(
+            update.origin, parent_payload=read_parent(self.session, parent)[1]
+        )
         return self._run_submission(update, timeout, 0.0)
 
     def read_last_round(self) -> int:

@@ -15,7 +15,7 @@ from fedvault.client.masked_updates import PinnedRound, create_masker, fetch_pin
 from fedvault.client.session import Session
 from fedvault.client.signing_keys import load_decryption_secret
 from fedvault.client.updates import NewUpdate
-from fedvault.formats.blobs import Blob, BlobHeader, get_parts
+from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.masking import Masking
 from fedvault.formats.statements import MaskedProtection, Statement
 from fedvault.ledger.heads import Head
@@ -115,7 +115,7 @@ async def _encode_shards(
     def read_slice(index: int) -> tuple[list[memoryview], bytes]:
         if masker:
             return (parts := masker.mask_slice(index)), hash_slice(parts)
-        return get_parts(update.payload, update.shape.locate_slice(index)), update.slice_hashes[index]
+        return update.read_slice(index), update.slice_hashes[index]
 
     consortium_id = session.genesis.consortium_id
     shards = Shards(session, BlobCipher(consortium_id, header, content_key))

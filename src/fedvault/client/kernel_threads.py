@@ -26,6 +26,9 @@ class KernelThreads:
     def __init__(self) -> None:
         self._executor = FallbackExecutor(min(count_usable_cores(), MAX_THREAD_COUNT), "fedvault-kernel")
 
+    def map_items(self, function: Callable[[Any], T], items: Iterable[Any]) -> Iterable[T]:
+        return self._executor.map(function, items)
+
     async def run_kernel(self, kernel: Callable[[MapFunction], T], *, is_parallel: bool) -> T:
         """Call `kernel` with a `map` that starts no further item after a cancellation.
 
@@ -39,7 +42,7 @@ class KernelThreads:
                     raise _CancelledKernelError
                 return function(item)
 
-            return (self._executor.map if is_parallel else map)(process_item, items)
+            return (self.map_items if is_parallel else map)(process_item, items)
 
         try:
             return await asyncio.to_thread(kernel, map_items)

@@ -61,6 +61,7 @@ async def fetch_pinned_round(session: Session, head: Head, state: RoundState) ->
 async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate) -> "UpdateMasker":
     """Equal arguments give equal bytes, also in another process, so a retry is never a conflict."""
     from fedvault.adapters.payload import PayloadLayout
+    from fedvault.adapters.payload_elements import PayloadElements
     from fedvault.masking.sender import UpdateMasker
 
     parent, member = await read_parent_payload(session, pinned.state, update), session.home.name
@@ -71,7 +72,7 @@ async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate
     secret = find_decryption_secret(session.home, parameters.public_keys[member], "that the round pins")
     masks = session.take_pair_masks()
     pair_words = masks.get_ready_words() if masks and masks.context == parameters.context else None
-    elements = layout.get_elements(update.payload), session.model_layout.get_elements(parent)
+    elements = PayloadElements(layout, update.payload), PayloadElements(session.model_layout, parent)
     arguments = parameters, member, secret, *elements, update.fingerprint
     create = partial(UpdateMasker, *arguments, pair_words=pair_words)
     return await session.kernel_threads.run_kernel(create, is_parallel=update.has_large_slices)
@@ -94,7 +95,9 @@ async def prepare_pair_masks(session: Session, head: Head) -> None:
     parameters = pinned.get_mask_parameters(session)
     secret = find_decryption_secret(session.home, parameters.public_keys[member], "that the round pins")
     session.take_pair_masks()
-    session.pair_masks = PairMasks(parameters, member, secret)
+    session.pair_masks = PairMasks(
+        parameters, member, secret, session.create_spool(4 * parameters.element_count)
+    )
     await asyncio.to_thread(
         session.pair_masks.compute_sum, SliceLayout(session.definition.spec.element_count)
     )

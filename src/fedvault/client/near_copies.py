@@ -17,7 +17,7 @@ from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING
 
 from fedvault.client.masked_updates import PinnedRound
-from fedvault.client.parents import read_parent_payload
+from fedvault.client.parents import read_parent_payload, view_elements
 from fedvault.client.session import Session
 from fedvault.client.updates import NewUpdate
 from fedvault.errors import RefusedError
@@ -30,7 +30,7 @@ from fedvault.ledger.authorization import RETRAINING_ADVICE
 from fedvault.runtime.tasks import gather_all
 
 if TYPE_CHECKING:
-    from fedvault.aggregation.kernels import Elements
+    from fedvault.masking.sender import ElementReader
 
 # The radius of a near copy, as a fraction of an update's distance from its parent. The same training on other
 # hardware stays far below it.
@@ -127,16 +127,14 @@ class NearCopyCheck:
         if self._privacy_log.privacy == "plaintext":
             await self.record_durably()
 
-    async def _read_parent_elements(self) -> "Elements":
+    async def _read_parent_elements(self) -> "ElementReader":
         parent = await read_parent_payload(self._session, self._round_state, self._update)
-        return self._session.model_layout.get_elements(parent)
+        return view_elements(self._session.definition.spec, parent, "float32")
 
-    def _get_update_elements(self) -> "Elements":
-        from fedvault.adapters.payload import PayloadLayout
+    def _get_update_elements(self) -> "ElementReader":
+        return view_elements(self._session.definition.spec, self._update.payload)
 
-        return PayloadLayout(self._session.definition.spec).get_elements(self._update.payload)
-
-    def _compute_sketch(self, elements: "Elements") -> bytes:
+    def _compute_sketch(self, elements: "ElementReader") -> bytes:
         """A masked round needs BLAS anyway."""
         from fedvault.client.sketches import compute_sketch
         from fedvault.runtime.blas import limit_blas_threads

@@ -4,7 +4,8 @@ An adapter does not name its parent, and nothing here infers it: only the caller
 """
 
 import asyncio
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
+from functools import partial
 from typing import TYPE_CHECKING
 
 from fedvault.client.blob_reads import read_model
@@ -12,6 +13,7 @@ from fedvault.client.session import Session
 from fedvault.client.tasks import describe_task_selection
 from fedvault.client.updates import NewUpdate, convert_fingerprints
 from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.requests import FingerprintQuery, ModelRoundsQuery, RoundQuery
 from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
 from fedvault.formats.spec import AdapterSpec
@@ -21,9 +23,11 @@ from fedvault.home.training_log import TrainingLog
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.retractions import find_rollback_index
 from fedvault.remote.ledger_client import Head, LedgerClient
+from fedvault.runtime.spools import open_spool
 
 if TYPE_CHECKING:
-    from fedvault.adapters.payload import Array
+    from fedvault.adapters.payload import PayloadBytes
+    from fedvault.adapters.payload_elements import PayloadElements
 
 _UNTRAINED_ADVICE = (
     "so it is untrained. PEFT saves an adapter with another name than 'default' in a subdirectory; "
@@ -85,79 +89,97 @@ def check_reserved_parent(head: Head, reservation: Reservation) -> None:
         )
 
 
-def list_16_bit_dtypes(spec: AdapterSpec, payload: memoryview) -> list[str]:
+def view_elements(spec: AdapterSpec, payload: "PayloadBytes", dtype: str | None = None) -> "PayloadElements":
+    from fedvault.adapters.payload import PayloadLayout
+    from fedvault.adapters.payload_elements import PayloadElements
+
+    return PayloadElements(PayloadLayout(spec, dtype), payload)
+
+
+def list_16_bit_dtypes(spec: AdapterSpec, payload: "PayloadBytes") -> list[str]:
     """Return the spec's dtype if it has 16 bits, and else those that represent all values of `payload`."""
     import numpy as np
 
-    from fedvault.adapters.payload import PayloadLayout
-
     if spec.dtype != "float32":
         return [spec.dtype]
-    arrays = PayloadLayout(spec).get_tensors(payload).values()
+    iterate_blocks = view_elements(spec, payload).iterate_blocks
     with np.errstate(all="ignore"):
         is_exact = {
-            "float16": all((values.astype("<f2") == values).all() for values in arrays),
+            "float16": all((values.astype("<f2") == values).all() for values in iterate_blocks()),
             # The mask avoids the slow import of that dtype.
-            "bfloat16": not any((values.view("<u4") & 0xFFFF).any() for values in arrays),
+            "bfloat16": not any((values.view("<u4") & 0xFFFF).any() for values in iterate_blocks()),
         }
     return [dtype for dtype in is_exact if is_exact[dtype]]
 
 
-def check_rounded_parent(spec: AdapterSpec, payload: memoryview, parent: Mapping[str, "Array"]) -> None:
-    """Raise InvalidInputError if `payload` has the values of `parent`, rounded to 16 bits."""
+def check_rounded_parent(
+    spec: AdapterSpec, payload: "PayloadBytes", parent: "PayloadBytes", dtypes: Iterable[str]
+) -> None:
+    """Raise InvalidInputError if `payload` has the values of `parent`, rounded to one of `dtypes`."""
     import numpy as np
 
-    from fedvault.adapters.payload import PayloadLayout, get_dtype
+    from fedvault.adapters.payload import get_dtype
 
-    tensors = PayloadLayout(spec).get_tensors(payload)
-    for dtype in list_16_bit_dtypes(spec, payload):
+    elements = view_elements(spec, payload), view_elements(spec, parent, "float32")
+    for dtype in dtypes:
         with np.errstate(all="ignore"):
             is_equal = all(
-                name in parent
-                and values.tobytes() == parent[name].astype(get_dtype(dtype)).astype(values.dtype).tobytes()
-                for name, values in tensors.items()
+                values.tobytes() == expected.astype(get_dtype(dtype)).astype(values.dtype).tobytes()
+                for values, expected in zip(*(item.iterate_blocks() for item in elements), strict=True)
             )
         if is_equal:
             raise InvalidInputError(f"the adapter equals its parent in {dtype}, {_UNTRAINED_ADVICE}")
 
 
-async def read_parent_payload(session: Session, round_state: RoundState, update: NewUpdate) -> memoryview:
+async def read_parent_payload(session: Session, round_state: RoundState, update: NewUpdate) -> "PayloadBytes":
     """Return the verified parent of the round: the caller's copy if it has one."""
-    assert round_state.parent is not None
+    parent = round_state.parent
+    assert parent is not None
     if (payload := update.origin.parent_payload) and update.origin.names_parent_of(round_state):
         return payload
-    return (await read_model(session, round_state.parent.round_number)).payload
+    async with update.parent_lock:
+        if parent.fingerprint not in update.parent_payloads:
+            model = await read_model(session, parent.round_number)
+            update.parent_payloads[parent.fingerprint] = open_spool(model.payload)
+    return update.parent_payloads[parent.fingerprint]
 
 
 async def check_trained(session: Session, head: Head, update: NewUpdate) -> None:
-    """Raise InvalidInputError if `update` has the values of the open round's parent."""
+    """Raise InvalidInputError if `update` has the values of the open round's parent, or of its export."""
+    from fedvault.adapters.exports import is_saved_parent
+
     parent, spec = head.state.round.parent, session.definition.spec
     assert parent is not None
-    if parent.fingerprint in convert_fingerprints(session.genesis, spec, update, "float32"):
+    read_parent = partial(read_parent_payload, session, head.state.round, update)
+    fingerprints = await asyncio.to_thread(convert_fingerprints, session.genesis, spec, update, "float32")
+    if parent.fingerprint in fingerprints:
         raise InvalidInputError(
             f"the adapter equals its parent, model {parent.round_number}, {_UNTRAINED_ADVICE}"
         )
-    if list_16_bit_dtypes(spec, update.payload):
-        payload = await read_parent_payload(session, head.state.round, update)
-        check_rounded_parent(spec, update.payload, session.model_layout.get_tensors(payload))
+    if not get_model_format(spec).is_payload_saved:
+        if await asyncio.to_thread(is_saved_parent, spec, update.payload, await read_parent()):
+            raise InvalidInputError(
+                f"the update equals its saved parent, model {parent.round_number}, so it is untrained"
+            )
+    elif dtypes := await asyncio.to_thread(list_16_bit_dtypes, spec, update.payload):
+        await asyncio.to_thread(check_rounded_parent, spec, update.payload, await read_parent(), dtypes)
 
 
-def _find_magnitude(elements: "Array") -> float:
+def _find_magnitude(elements: "PayloadElements") -> float:
     """Compare the values' bits as integers, because numpy reduces 16-bit floats slowly."""
     import numpy as np
 
-    views = (elements.view(f"<{kind}{elements.itemsize}") for kind in "iu")
-    extremes = (np.array([view.max(initial=0)]).view(elements.dtype) for view in views)
-    return max(abs(float(extreme[0])) for extreme in extremes)
+    views = (block.view(f"<{kind}{block.itemsize}") for block in elements.iterate_blocks() for kind in "iu")
+    extremes = (np.array([view.max(initial=0)]).view(elements.layout.dtype) for view in views)
+    return max((abs(float(extreme[0])) for extreme in extremes), default=0.0)
 
 
-def _check_differences(spec: AdapterSpec, payload: memoryview, parent: memoryview) -> None:
-    from fedvault.adapters.payload import PayloadLayout
+def _check_differences(elements: "PayloadElements", parent: "PayloadElements") -> None:
     from fedvault.aggregation.kernels import DELTA_LIMIT, measure_update
 
-    parent_tensors = PayloadLayout(spec, "float32").get_tensors(parent)
-    for name, values in PayloadLayout(spec).get_tensors(payload).items():
-        if measure_update(parent_tensors[name].ravel(), values.ravel()).out_of_range:
+    for name, _, start, end in elements.layout.ranges:
+        blocks = zip(parent.iterate_blocks(start, end), elements.iterate_blocks(start, end), strict=True)
+        if any(measure_update(*pair).out_of_range for pair in blocks):
             raise InvalidInputError(
                 f"tensor {name} differs from the parent by {DELTA_LIMIT:g} or more, so the update would be "
                 "excluded as out_of_range. The training may have diverged"
@@ -169,16 +191,15 @@ async def check_range(session: Session, round_state: RoundState, update: NewUpda
 
     Without the caller's copy, the parent is read only for an update with a value of half of DELTA_LIMIT.
     """
-    from fedvault.adapters.payload import PayloadLayout
     from fedvault.aggregation.kernels import DELTA_LIMIT
 
     spec, parent_magnitude = session.definition.spec, DELTA_LIMIT / 2
+    elements = view_elements(spec, update.payload)
     if parent := update.origin.parent_payload:
-        parent_magnitude = await asyncio.to_thread(_find_magnitude, session.model_layout.get_elements(parent))
-    magnitude = await asyncio.to_thread(_find_magnitude, PayloadLayout(spec).get_elements(update.payload))
-    if magnitude + parent_magnitude >= DELTA_LIMIT:
+        parent_magnitude = await asyncio.to_thread(_find_magnitude, view_elements(spec, parent, "float32"))
+    if await asyncio.to_thread(_find_magnitude, elements) + parent_magnitude >= DELTA_LIMIT:
         parent = await read_parent_payload(session, round_state, update)
-        await asyncio.to_thread(_check_differences, spec, update.payload, parent)
+        await asyncio.to_thread(_check_differences, elements, view_elements(spec, parent, "float32"))
 
 
 async def check_named_parents(session: Session, head: Head, update: NewUpdate) -> None:

@@ -3,6 +3,7 @@
 import logging
 from contextlib import suppress
 from functools import partial
+from typing import TYPE_CHECKING
 
 from fedvault.client.blob_reads import derive_own_content_keys
 from fedvault.client.session import Session
@@ -17,16 +18,21 @@ from fedvault.remote.shard_reader import BlobSource, get_endpoints
 from fedvault.remote.stored_shards import is_blob_lost
 from fedvault.shards.errors import InvalidBlobError
 
+if TYPE_CHECKING:
+    from fedvault.adapters.payload import PayloadBytes
+
 logger = logging.getLogger(__name__)
 
 
-def _create_origin(round_id: RoundId, parent: bytes, reference: str, payload: memoryview | None) -> Origin:
+def _create_origin(
+    round_id: RoundId, parent: bytes, reference: str, payload: "PayloadBytes | None"
+) -> Origin:
     task, number = split_round_id(round_id)
     return Origin(None, (parent,), task, reference, number, payload)
 
 
 def read_pending_update(
-    session: Session, round_id: RoundId, parent: bytes, parent_payload: memoryview | None
+    session: Session, round_id: RoundId, parent: bytes, parent_payload: "PayloadBytes | None"
 ) -> NewUpdate | None:
     """Return the verified update in the round's outbox file. `parent` is the round's parent's fingerprint.
 
@@ -34,9 +40,9 @@ def read_pending_update(
     as after the ledger is restored from a backup.
     """
     file = OutboxFile(session.home, round_id)
-    if (mapped := file.map_update()) is None:
+    if (opened := file.open_update()) is None:
         return None
-    header, payload = mapped
+    header, payload = opened
     if header and header.parent == parent:
         with suppress(InvalidInputError):
             origin = _create_origin(round_id, parent, header.reference, parent_payload)

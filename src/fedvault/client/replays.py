@@ -1,5 +1,6 @@
 """Refuses a repeated update before it is signed, so that the member can still submit another."""
 
+import asyncio
 from typing import Any, get_args
 
 from msgspec.structs import replace
@@ -37,7 +38,9 @@ async def _check_other_dtypes(session: Session, head: Head, update: NewUpdate) -
     """In another dtype, the same values have another fingerprint, which the ledger cannot connect."""
     spec, member = session.definition.spec, session.home.name
     for dtype in set(get_args(Dtype)) - {spec.dtype}:
-        for fingerprint in convert_fingerprints(session.genesis, spec, update, dtype):
+        for fingerprint in await asyncio.to_thread(
+            convert_fingerprints, session.genesis, spec, update, dtype
+        ):
             query = FingerprintQuery(member, fingerprint)
             if earlier := await session.ledger.run_query(query, FingerprintEntry | None, head):
                 check_replay(earlier, head.state, member, fingerprint)

@@ -7,14 +7,14 @@ import numpy as np
 from blake3 import blake3
 
 if TYPE_CHECKING:
-    from fedvault.aggregation.kernels import Elements
+    from fedvault.masking.sender import ElementReader
 
 # Each of the sums adds all rows of the elements, with its own pseudorandom sign for each row.
 SUM_COUNT, ROW_ELEMENTS = 16, 31
 BLOCK_ROWS = 4096
 
 
-def compute_sketch(elements: "Elements", *, uses_blas: bool = False) -> bytes:
+def compute_sketch(elements: "ElementReader", *, uses_blas: bool = False) -> bytes:
     """BLAS is three times as fast, but OpenBLAS exits the process if it cannot allocate its buffer."""
     sums, step = np.zeros((SUM_COUNT, ROW_ELEMENTS), "<f8"), BLOCK_ROWS * ROW_ELEMENTS
     # einsum is several times faster if its sums run along the last axis of both operands.
@@ -33,7 +33,7 @@ def compute_sketch(elements: "Elements", *, uses_blas: bool = False) -> bytes:
     return sums.tobytes()
 
 
-def compute_distance(first: "Elements", second: "Elements") -> float:
+def compute_distance(first: "ElementReader", second: "ElementReader") -> float:
     total, step = 0.0, BLOCK_ROWS * ROW_ELEMENTS
     with np.errstate(all="ignore"):
         for start in range(0, len(first), step):

@@ -462,10 +462,6 @@ async def find_target_round(
     """Return a recent head, the round that the update's origin names, and `Submission.is_provisional`."""
     origin, previous_config = update.origin, session.ledger.head.config
     check_member_home(session)
-    if len(update.payload) > session.definition.max_payload_length:
-        raise InvalidInputError(
-            f"the payload has {len(update.payload)} bytes, more than twice the size of the adapter spec"
-        )
     set_stage("waiting for a validator")
     head, is_provisional = await _read_head(session, origin, may_be_provisional)
     await check_task_named(session, head, origin.parent_task)

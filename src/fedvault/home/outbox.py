@@ -3,8 +3,10 @@
 A file has a header of HEADER_BYTES, with a checksum, and then the canonical payload, unmasked.
 """
 
-import mmap
-from contextlib import suppress
+import os
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from itertools import chain
 from pathlib import Path
 from typing import BinaryIO
 
@@ -16,10 +18,11 @@ from fedvault.formats.round_ids import RoundId, format_round_id, parse_round_id,
 from fedvault.formats.state import RoundState
 from fedvault.home.directory import Home
 from fedvault.home.signing_log import has_reservation_file
-from fedvault.runtime.files import create_directory, create_unsynced_file, sync_file
+from fedvault.runtime.files import create_directory, create_unsynced_file, open_hidden_file, sync_file
+from fedvault.runtime.spools import FileSpool, Spool
 
-# A multiple of the page size keeps the mapped tensors aligned.
 HEADER_BYTES = 4096
+_COPY_BYTES = 2**22
 _CHECKSUM_BYTES, _LENGTH_BYTES = 32, 2
 
 
@@ -48,6 +51,33 @@ def _get_directory(home: Home) -> Path:
     return home.directory / "outbox" / home.genesis.consortium_id.hex()[:16]
 
 
+class _StagedPayload(FileSpool):
+    """A payload in a hidden file of the outbox, after the space for a header."""
+
+    is_linked = False
+
+    def link_file(self, header: OutboxHeader, path: Path) -> None:
+        """Call it once, because no writer may change a file that a round has."""
+        self.is_linked = True
+        with self.path.open("r+b") as file:
+            file.write(_encode_header(header))
+        os.link(self.path, path)
+
+
+@contextmanager
+def stage_payload(home: Home, length: int) -> Iterator[Spool]:
+    """Yield an unwritten payload, which `OutboxFile.add_update` takes without a copy during the block."""
+    directory = _get_directory(home)
+    with ExitStack() as stack:
+        try:
+            create_directory(directory, 0o700)
+            path, _ = stack.enter_context(open_hidden_file(directory / "update", 0o600))
+            file = stack.enter_context(path.open("r+b"))
+        except (OSError, DurabilityError) as error:
+            raise InvalidInputError(f"cannot write to {directory}: {error}") from error
+        yield _StagedPayload(file.fileno(), path, length, HEADER_BYTES)
+
+
 class OutboxFile:
     """The file of one round. Processes that share the home agree on the first update that one adds."""
 
@@ -58,13 +88,19 @@ class OutboxFile:
     def _create_write_error(self, error: Exception) -> InvalidInputError:
         return InvalidInputError(f"cannot write {self.path}, so the update was not submitted: {error}")
 
-    def add_update(self, header: OutboxHeader, payload: Buffer) -> OutboxHeader | None:
+    def _create_file(self, header: OutboxHeader, payload: Buffer | Spool) -> None:
+        if isinstance(payload, _StagedPayload) and not payload.is_linked:
+            return payload.link_file(header, self.path)
+        parts = (payload[start : start + _COPY_BYTES] for start in range(0, len(payload), _COPY_BYTES))
+        create_unsynced_file(self.path, chain([_encode_header(header)], parts), 0o600)
+
+    def add_update(self, header: OutboxHeader, payload: Buffer | Spool) -> OutboxHeader | None:
         """Create the file unless it exists, and return its header. Only `sync` makes it durable."""
         try:
             create_directory(self.path.parent, 0o700)
             if not self.path.exists():
                 with suppress(FileExistsError):
-                    create_unsynced_file(self.path, (_encode_header(header), payload), 0o600)
+                    self._create_file(header, payload)
         except (OSError, DurabilityError) as error:
             raise self._create_write_error(error) from error
         return self.read_header()
@@ -85,17 +121,15 @@ class OutboxFile:
             return _read_header(file)
         return None
 
-    def map_update(self) -> tuple[OutboxHeader | None, memoryview] | None:
+    def open_update(self) -> tuple[OutboxHeader | None, Spool] | None:
         """Return the header, unless it is damaged, and the unverified payload; or None without a file.
 
-        Pages are read on demand. No writer changes a file in place, so the mapping stays valid.
+        No writer changes a file in place, so the payload stays valid after the file's removal.
         """
         try:
             with self.path.open("rb") as file:
-                if (header := _read_header(file)) is None:
-                    return None, memoryview(b"")
-                mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-                return header, memoryview(mapping)[HEADER_BYTES:]
+                length = max(os.fstat(file.fileno()).st_size - HEADER_BYTES, 0)
+                return _read_header(file), FileSpool(file.fileno(), self.path, length, HEADER_BYTES)
         except (FileNotFoundError, NotADirectoryError):
             return None
         except OSError as error:

@@ -221,11 +221,18 @@ def write_cache_file(path: Path, data: Buffer) -> None:
         os.replace(temporary, path)
 
 
-def create_unsynced_file(path: Path, parts: Iterable[Buffer], mode: int) -> None:
-    """Make `path` appear whole, or raise FileExistsError. A power loss before `sync_file` can damage it."""
+@contextmanager
+def open_hidden_file(path: Path, mode: int) -> Iterator[tuple[Path, BinaryIO]]:
+    """Yield a new file beside `path`. Its name is removed afterwards or, after a crash, by a later write."""
     _remove_abandoned_temporaries(path.parent)
     with _open_temporary_file(path, mode) as (temporary, file):
         inherit_owner(file.fileno(), path)
+        yield temporary, file
+
+
+def create_unsynced_file(path: Path, parts: Iterable[Buffer], mode: int) -> None:
+    """Make `path` appear whole, or raise FileExistsError. A power loss before `sync_file` can damage it."""
+    with open_hidden_file(path, mode) as (temporary, file):
         file.writelines(parts)
         file.flush()
         os.link(temporary, path)

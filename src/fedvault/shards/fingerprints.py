@@ -15,8 +15,11 @@ class _TensorEntry(msgspec.Struct):
     dtype: str
 
 
-def read_payload_shape(payload: Buffer) -> PayloadShape:
-    """Return the shape that the payload's header states; raise InvalidInputError if it is no payload."""
+def read_payload_shape(payload: Buffer, length: int | None = None) -> PayloadShape:
+    """Return the shape that the payload's header states; raise InvalidInputError if it is no payload.
+
+    With the payload's `length`, its header suffices.
+    """
     view = memoryview(payload)
     header_bytes = HEADER_LENGTH_BYTES + int.from_bytes(view[:HEADER_LENGTH_BYTES], "little")
     if header_bytes > len(view):
@@ -29,7 +32,7 @@ def read_payload_shape(payload: Buffer) -> PayloadShape:
     if len(dtypes) != 1 or not dtypes <= ELEMENT_BYTES.keys():
         raise InvalidInputError(f"not a payload: expected one dtype among {', '.join(ELEMENT_BYTES)}")
     element_bytes = ELEMENT_BYTES[dtypes.pop()]
-    element_count, remainder = divmod(len(view) - header_bytes, element_bytes)
+    element_count, remainder = divmod((length or len(view)) - header_bytes, element_bytes)
     if remainder:
         raise InvalidInputError("not a payload: its last element is truncated")
     return PayloadShape(header_bytes, element_count, element_bytes)
