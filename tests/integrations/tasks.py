@@ -107,7 +107,7 @@ class Task:
                 future.result()
 
 
-def _finish_oldest_task_at_limit(cluster):
+def finish_oldest_task_at_limit(cluster):
     """A module's tests share a cluster, and many leave their tasks running."""
     names = read_head(cluster).config.task_names
     if len(names) >= MAX_TASK_COUNT:
@@ -121,7 +121,7 @@ def create_task_factory(cluster):
     with ExitStack() as stack:
 
         def create_task(hyperparameters=None, settings=None, model_of=None, adapter=None, **plan):
-            _finish_oldest_task_at_limit(cluster)
+            finish_oldest_task_at_limit(cluster)
             number = next(_task_numbers)
             name = f"task-{number}"
             # With equal models 0, two tests could sign the same update, which the ledger refuses.

@@ -20,6 +20,7 @@ from fedvault.adapters.base_weights import check_base_model  # noqa: E402
 from fedvault.adapters.reader import create_spec  # noqa: E402
 from fedvault.cli.model_options import load_pinned_model  # noqa: E402
 from fedvault.integrations.local_round import LocalRound, Progress  # noqa: E402
+from fedvault.integrations.trained_weights import AdapterWeights  # noqa: E402
 from fedvault.integrations.trainer_optimizer import TrainerOptimizer  # noqa: E402
 
 SIZES = {"hidden_size": 16, "intermediate_size": 24, "num_hidden_layers": 2, "num_attention_heads": 2}
@@ -249,7 +250,7 @@ def test_running_statistics_that_training_changes_are_refused(tmp_path):
     base = save_base(tmp_path, "ResNetForImageClassification", sizes)
     model, spec = pin_model(tmp_path, base, target_modules=["convolution"])
     optimizer = TrainerOptimizer(SimpleNamespace(optimizer=torch.optim.SGD(model.parameters())))
-    local_round = LocalRound(model, optimizer, Progress())
+    local_round = LocalRound(AdapterWeights(model, spec), optimizer, Progress())
     model.eval()(torch.ones(2, 3, 16, 16))
     local_round.check_gradients()
     check_base_model(model, spec)

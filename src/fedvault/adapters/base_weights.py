@@ -24,13 +24,12 @@ from fedvault.adapters.base_config import list_loaded_differences, read_base_con
 from fedvault.adapters.names import normalize_name
 from fedvault.adapters.quantized_weights import has_checkpoint_values, is_bitsandbytes_weight, is_stored_index
 from fedvault.adapters.rewritten_weights import Rewrite, find_rewrite
+from fedvault.adapters.whole_models import equals_after_rounding
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 
 # This bounds the memory of a comparison.
 CHUNK_ELEMENT_COUNT = 2**22
-# The tolerances cover rounding to bfloat16 after float16, and float16's subnormal values.
-_RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE = 2**-7, 2**-23
 _FLOAT_CODES = ("F16", "BF16", "F32", "F64")
 _LOADING_ADVICE = (
     "Load the base model with from_pretrained, and neither modify it nor merge an adapter. With PiSSA or "
@@ -152,12 +151,6 @@ def _convert_to_checkpoint(
             )
             for key, tensor in tensors.items():
                 yield key, _BaseParameter(key, tuple(tensor.shape), tensor)
-
-
-def equals_after_rounding(actual: Any, expected: Any) -> bool:
-    """Return whether two tensors of one shape differ by no more than a rounding to 16 bits."""
-    expected = expected.to(actual.device).float()
-    return bool(torch.allclose(actual.float(), expected, _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE))
 
 
 @lru_cache(maxsize=8)

@@ -22,7 +22,7 @@ from fedvault.formats.model_formats import (
     ModelFormat,
     ModelKind,
 )
-from fedvault.formats.spec import SAFETENSORS_DTYPES, Dtype
+from fedvault.formats.spec import SAFETENSORS_DTYPES, AdapterSpec, Dtype
 
 # The least scale of a variance that has seen no data. Its mean has the square root (journal/2421).
 FRESH_VARIANCE_EXPONENT = 10
@@ -93,6 +93,15 @@ def _find_stored_aliases(sources: Sources) -> dict[str, Alias]:
         if len(set(copies) & set(heads)) == 1 and np.ptp(next(iterate_blocks(source)).astype(np.float32)):
             return {name: Alias(target, is_stored=True) for name in copies[:MAX_STORED_ALIASES]}
     return {}
+
+
+def guess_tied_name(name: str, spec: AdapterSpec) -> str | None:
+    """Return the tensor of `spec` that `name` usually shares: save_pretrained records no tied name."""
+    if name.endswith(".decoder.bias"):
+        return next((item.name for item in spec.tensors if item.name == name.replace(".decoder.", ".")), None)
+    embeddings = [item for item in spec.tensors if len(item.shape) == 2 and _EMBEDDING_NAME.search(item.name)]
+    is_tied = embeddings and (_HEAD_NAME.search(name) or _EMBEDDING_NAME.search(name))
+    return max(embeddings, key=lambda item: item.shape).name if is_tied else None
 
 
 def _find_magnitude(source: TensorSource) -> float:

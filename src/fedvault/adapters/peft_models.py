@@ -8,15 +8,17 @@ from typing import Any
 
 import torch
 from peft import PeftModel, get_peft_model_state_dict, set_peft_model_state_dict
+from peft.tuners.tuners_utils import BaseTuner
 from safetensors.torch import load_file
 
-from fedvault.adapters.base_weights import check_base_model
+from fedvault.adapters.base_weights import check_base_model, get_running_statistics
 from fedvault.adapters.config import check_config
 from fedvault.adapters.directory import WEIGHTS_FILE
 from fedvault.adapters.messages import prefix_errors
 from fedvault.adapters.names import normalize_name, normalize_names
 from fedvault.adapters.payload import Array
 from fedvault.adapters.reader import build_payload
+from fedvault.adapters.whole_models import find_inner_model
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec, Dtype
 
@@ -24,11 +26,7 @@ from fedvault.formats.spec import AdapterSpec, Dtype
 def unwrap_model(model: Any) -> Any:
     """Return the PeftModel inside any wrappers of torch.compile, DistributedDataParallel and Opacus."""
     while not isinstance(model, PeftModel):
-        children = dict(model.named_children())
-        inner = next(
-            (children[name] for name in ("_orig_mod", "module", "_module") if name in children), None
-        )
-        if inner is None:
+        if (inner := find_inner_model(model)) is None:
             raise InvalidInputError(
                 f"the model has type {type(model).__name__}, expected a PeftModel from get_peft_model or "
                 "PeftModel.from_pretrained"
@@ -61,11 +59,11 @@ def get_16_bit_dtypes(model: Any) -> dict[str, Dtype]:
     return {
         name: "float16" if tensors[key].dtype == torch.float16 else "bfloat16"
         for name, key in normalize_names(tensors).items()
-        if tensors[key].element_size() == 2
+        if tensors[key].dtype in (torch.float16, torch.bfloat16)
     }
 
 
-def _round_to_spec(tensors: dict[str, Any], spec: AdapterSpec) -> dict[str, Any]:
+def round_to_spec(tensors: dict[str, Any], spec: AdapterSpec) -> dict[str, Any]:
     """PEFT converts a 16-bit adapter to float32 when a Trainer resumes from a checkpoint."""
     if spec.dtype == "float32":
         return tensors
@@ -79,24 +77,14 @@ def remove_load_rounding(trained: Any, start_values: Array, load_dtype: Any) -> 
     return start + (trained.cpu().float() - start.to(load_dtype).float())
 
 
-def get_update_tensors(
-    model: Any, spec: AdapterSpec, start_tensors: Mapping[str, Array], load_dtypes: Mapping[str, str]
-) -> dict[str, Any]:
-    """Return the adapter that was trained from `start_tensors`, without the rounding of loading them.
-
-    TRL trains a QLoRA adapter in bfloat16. In a float32 update, that rounding would undo small changes of
-    the global model in every round. `load_dtypes` is the result of `get_16_bit_dtypes` at that load.
-    """
-    tensors = get_adapter_tensors(model, spec)
-    for name, key in normalize_names(tensors).items():
-        dtype = getattr(torch, load_dtypes[name]) if name in load_dtypes else tensors[key].dtype
-        if spec.dtype == "float32" and dtype.itemsize == 2:
-            tensors[key] = remove_load_rounding(tensors[key], start_tensors[name], dtype)
-    return _round_to_spec(tensors, spec)
-
-
 def check_lora_config(config: Any, spec: AdapterSpec) -> None:
-    with prefix_errors("the model's LoraConfig"):
+    with prefix_errors(f"the model's {type(config).__name__}"):
+        if config.peft_type in ("P_TUNING", "CPT") or getattr(config, "prefix_projection", False):
+            raise InvalidInputError(
+                "PEFT saves the output of this method's prompt encoder, and not its trained weights, so no "
+                "round could continue from a global model. Use prompt tuning, or prefix tuning without "
+                "prefix_projection"
+            )
         check_config(json.loads(json.dumps(config.to_dict(), default=list)), spec)
 
 
@@ -119,7 +107,7 @@ def check_model(model: Any, spec: AdapterSpec, *, is_resumed: bool = False) -> N
     check_lora_config(model.peft_config[model.active_adapter], spec)
     tensors = get_adapter_tensors(model, spec)
     if is_resumed:
-        tensors = _round_to_spec(tensors, spec)
+        tensors = round_to_spec(tensors, spec)
     build_payload(tensors, spec)
     for name, tensor in tensors.items():
         if spec.dtype != "float32" and tensor.dtype != getattr(torch, spec.dtype):
@@ -140,9 +128,17 @@ def get_adapter_parameters(model: Any) -> list[Any]:
     ]
 
 
+def get_frozen_statistics(model: Any) -> dict[str, Any]:
+    """Return the running statistics of a PeftModel, without those of its modules_to_save."""
+    statistics = get_running_statistics(model)
+    return {name: item for name, item in statistics.items() if "modules_to_save" not in name.split(".")}
+
+
 def check_adapter_active(model: Any, adapter_name: str) -> None:
     """Raise InvalidInputError unless a PeftModel computes with its base weights and that adapter alone."""
-    for layer in model.get_layer_status():
+    # PEFT has no layer status for a method without adapter layers, such as prompt tuning.
+    has_layers = isinstance(model.base_model, BaseTuner)
+    for layer in model.get_layer_status() if has_layers else ():
         is_active = layer.enabled and layer.active_adapters == [adapter_name] and not layer.merged_adapters
         if adapter_name in layer.available_adapters and not is_active:
             raise InvalidInputError(
@@ -156,12 +152,13 @@ def load_adapter_tensors(model: Any, tensors: Mapping[str, Array]) -> None:
     """Copy `tensors` into a PeftModel's active adapter in place, so that its optimizer stays valid."""
     state = {name: torch.tensor(values) for name, values in tensors.items()}
     result = set_peft_model_state_dict(model, state, adapter_name=model.active_adapter)
-    if not result.unexpected_keys:
+    # PEFT loads a prompt by itself, after it has reported it as unexpected.
+    skipped_names = {normalize_name(key) for key in result.unexpected_keys} - {"prompt_embeddings"}
+    if not skipped_names:
         return
     # After resize_token_embeddings, PEFT saves some tensors under two names, and loads only one of them.
     exported = _export_tensors(model, with_embeddings=True)
     addresses = {name: exported[key].data_ptr() for name, key in normalize_names(exported).items()}
-    skipped_names = {normalize_name(key) for key in result.unexpected_keys}
     loaded_addresses = {addresses[name] for name in (tensors.keys() & addresses.keys()) - skipped_names}
     for name in sorted(skipped_names):
         if addresses.get(name) not in loaded_addresses:

@@ -137,7 +137,11 @@ def open_payload(
     """
     kind = get_model_format(spec).kind
     if isinstance(adapter, TorchModule) and kind != "peft":
-        adapter = adapter.state_dict()
+        from fedvault.adapters import whole_models
+
+        if not skip_checks:
+            whole_models.check_whole_config(adapter, spec)
+        adapter = whole_models.export_state(adapter, spec)
     elif isinstance(adapter, TorchModule) and "peft" in sys.modules:
         from fedvault.adapters import peft_models
 

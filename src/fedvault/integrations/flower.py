@@ -11,23 +11,24 @@ from importlib.util import find_spec
 from pathlib import Path
 from typing import Any
 
-from fedvault.adapters.names import normalize_name, normalize_names
-from fedvault.adapters.payload import PayloadLayout
-from fedvault.adapters.reader import build_payload
+from fedvault.adapters.format_inference import guess_tied_name
+from fedvault.adapters.names import normalize_name, normalize_names, normalize_state_names
 from fedvault.client.results import Model
 from fedvault.errors import InvalidInputError
+from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.data_order import reseed_global_generators
 from fedvault.integrations.flower_messages import DEFAULT_ACTION, FlowerNode
 from fedvault.integrations.metrics import MetricNames, check_metric_names, select_metrics
 from fedvault.integrations.participant import Participant
-from fedvault.integrations.updates import RepeatedUpdateError, Tensors, check_changed
+from fedvault.integrations.updates import RepeatedUpdateError, Tensors, check_changed, convert_update
 from fedvault.runtime.arguments import check_arguments
 
 if _HAS_PEFT := find_spec("peft") is not None:
     from fedvault.integrations.model_observer import ModelObserver
 if _HAS_TORCH := find_spec("torch") is not None:
     from fedvault.integrations.client_optimizers import observe_optimizers
+    from fedvault.integrations.load_observer import LoadObserver
 
 _logger = logging.getLogger(__name__)
 
@@ -58,13 +59,25 @@ def _override_values(config: Mapping[str, Any], values: Mapping[str, Any]) -> di
     return {key: values.get(re.sub(r"[-.]", "_", key), value) for key, value in config.items()} | dict(values)
 
 
-def _check_tensor_names(tensor_names: Sequence[str], spec: AdapterSpec) -> None:
-    different_names = normalize_names(tensor_names).keys() ^ {tensor.name for tensor in spec.tensors}
-    if different_names:
+def _resolve_tensor_names(tensor_names: Sequence[str], spec: AdapterSpec) -> dict[str, str]:
+    """Return the name in `Model.tensors` of each of the client's `tensor_names`."""
+    model_format = get_model_format(spec)
+    is_adapter = model_format.kind == "peft"
+    keys = normalize_names(tensor_names) if is_adapter else normalize_state_names(tensor_names)
+    required, optional = {tensor.name for tensor in spec.tensors}, model_format.map_constants().keys()
+    names = {}
+    for name, key in keys.items():
+        if name in model_format.aliases:
+            names[key] = model_format.aliases[name].target
+        else:
+            is_known = is_adapter or name in required or name in optional
+            names[key] = name if is_known else guess_tied_name(name, spec) or name
+    if different_names := (set(names.values()) - optional) ^ required:
         raise InvalidInputError(
             f"tensor_names differs from the spec's {len(spec.tensors)} tensors in {min(different_names)}; "
-            "expected list(get_peft_model_state_dict(model))"
+            f"expected list({'get_peft_model_state_dict(model)' if is_adapter else 'model.state_dict()'})"
         )
+    return {key: names[key] for key in tensor_names}
 
 
 def _check_layer_order(tensor_names: Sequence[str]) -> None:
@@ -89,8 +102,9 @@ class _FlowerMember:
         base_model_directory: str | os.PathLike[str] | None,
         allow_unchecked_model: bool,
     ) -> None:
-        _check_tensor_names(tensor_names, participant.spec)
-        self._node, self._participant, self._tensor_names = node, participant, tensor_names
+        self._node, self._participant = node, participant
+        self._tensor_names = _resolve_tensor_names(tensor_names, participant.spec)
+        self._is_adapter = get_model_format(participant.spec).kind == "peft"
         self._base_model_directory = base_model_directory
         self._allow_unchecked_model = allow_unchecked_model
         self._trained_round = 0
@@ -117,7 +131,7 @@ class _FlowerMember:
             self._participant.report_metrics(*report)
 
     def _create_observer(self, tensors: Tensors) -> "ModelObserver | None":
-        if not _HAS_PEFT:
+        if not (_HAS_PEFT and self._is_adapter):
             return None
         spec, directory = self._participant.spec, self._base_model_directory
         return ModelObserver(spec, tensors, directory, allow_unchecked_model=self._allow_unchecked_model)
@@ -150,11 +164,13 @@ class _FlowerMember:
         return {"server-round": model.next_round, "max-seconds": seconds} | _override_values(config, values)
 
     def _order_tensors(self, tensors: Tensors) -> Tensors:
-        return {name: tensors[normalize_name(name)] for name in self._tensor_names}
+        return {key: tensors[name] for key, name in self._tensor_names.items()}
 
     def _call_train(self, config: Mapping[str, Any], start: Tensors, *, clears_state: bool) -> Tensors:
         spec, observer = self._participant.spec, self._create_observer(start)
-        with ExitStack() as stack:
+        checks_load = _HAS_TORCH and not (self._is_adapter or self._allow_unchecked_model)
+        load_observer = LoadObserver(spec, start) if checks_load else None
+        with ExitStack() as stack, load_observer or nullcontext():
             if _HAS_TORCH:
                 stack.enter_context(
                     observe_optimizers(
@@ -164,17 +180,20 @@ class _FlowerMember:
             if observer:
                 stack.enter_context(observer.observe_training())
             tensors = self._node.train(self._order_tensors(start), config)
-        update = PayloadLayout(spec).get_tensors(build_payload(tensors, spec))
+        update = convert_update(tensors, spec)
         if observer and (checked_update := observer.check_update(update)):
             return checked_update
-        if not self._allow_unchecked_model:
+        if load_observer and load_observer.is_loaded:
+            return update
+        # A whole model has no base model to check, so a client of any framework may train it.
+        if self._is_adapter and not self._allow_unchecked_model:
             check_changed(update, start)
             raise InvalidInputError(
                 "the Flower client trained no PeftModel that it called as model(...) on the calling thread, "
                 "so its model cannot be checked. Pass allow_unchecked_model=True if it uses the task's base "
                 "model and LoraConfig, and loads and returns every array in the order of tensor_names"
             )
-        _check_layer_order(self._tensor_names)
+        _check_layer_order(list(self._tensor_names))
         return update
 
 

@@ -1,19 +1,12 @@
-"""One process's training of a PeftModel for a round, and the checks that it yields a valid update."""
+"""One process's training of a model for a round, and the checks that it yields a valid update."""
 
 from collections.abc import Mapping
-from typing import Any
 
 import msgspec
 import torch
 
-from fedvault.adapters.base_weights import STATISTICS_ADVICE, get_running_statistics
+from fedvault.adapters.base_weights import STATISTICS_ADVICE
 from fedvault.adapters.payload import Array, get_dtype
-from fedvault.adapters.peft_models import (
-    check_adapter_active,
-    get_16_bit_dtypes,
-    get_adapter_parameters,
-    load_adapter_tensors,
-)
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import Dtype
 from fedvault.integrations.optimizers import (
@@ -22,6 +15,7 @@ from fedvault.integrations.optimizers import (
     get_optimized_tensors,
     sample_elements,
 )
+from fedvault.integrations.trained_weights import TrainedWeights
 from fedvault.integrations.trainer_optimizer import TrainerOptimizer
 
 _CHECKPOINT_SAMPLE_LENGTH = 64
@@ -43,7 +37,7 @@ class Progress(msgspec.Struct):
 
 
 class LocalRound:
-    """A PeftModel and its optimizer during a round. The training loop calls the methods in their order.
+    """A model and its optimizer during a round. The training loop calls the methods in their order.
 
     Each method raises InvalidInputError if the adapter cannot be an update of the round's parent.
     Without `allow_unchecked_model`, only the optimizer's own step may change the adapter.
@@ -51,17 +45,16 @@ class LocalRound:
 
     def __init__(
         self,
-        model: Any,
+        weights: TrainedWeights,
         optimizer: TrainerOptimizer,
         progress: Progress,
         *,
         allow_unchecked_model: bool = False,
     ) -> None:
         self._are_changes_checked = not (allow_unchecked_model or optimizer.has_evaluation_weights)
-        self.model, self.progress, self._optimizer = model, progress, optimizer
-        self._adapter_name = model.active_adapter
-        check_adapter_active(model, self._adapter_name)
-        self._parameters = get_adapter_parameters(model)
+        self.weights, self.progress, self._optimizer = weights, progress, optimizer
+        weights.check_active()
+        self._parameters = weights.list_parameters()
         if any(hasattr(parameter, "device_mesh") for parameter in self._parameters):
             raise InvalidInputError(
                 "the adapter's parameters are sharded DTensors, expected a whole copy on each rank. Shard "
@@ -77,22 +70,15 @@ class LocalRound:
                 "the optimizer updates other tensors than the adapter's parameters, such as master weights, "
                 "so training would not start from the global model. Use an optimizer of model.parameters()"
             )
-        self._statistics = {name: item.clone() for name, item in get_running_statistics(model).items()}
+        self._statistics = {name: item.clone() for name, item in weights.get_frozen_statistics().items()}
         self._sample = self._parent_sample = sample_elements(self._parameters)
 
     def load_parent(self, round_number: int, fingerprint: str, tensors: Mapping[str, Array]) -> None:
         """Begin a round."""
         # After a resume the adapter is float32, but the next resume would round it to the script's dtypes.
-        load_dtypes = self.progress.load_dtypes | get_16_bit_dtypes(self.model)
+        load_dtypes = self.progress.load_dtypes | self.weights.get_16_bit_dtypes()
         self.progress = Progress(round_number, fingerprint, load_dtypes=load_dtypes)
         self._load_tensors(tensors)
-
-    def restore_frozen_tensors(self, start_tensors: Mapping[str, Array]) -> None:
-        """Continue a checkpoint's round. PEFT may have left the spec's frozen embeddings out of it."""
-        trained = [parameter.detach().clone() for parameter in self._parameters]
-        load_adapter_tensors(self.model, start_tensors)
-        for parameter, values in zip(self._parameters, trained, strict=True):
-            parameter.detach().copy_(values)
 
     def get_checkpoint_sample(self) -> list[float]:
         """Return a few elements of the adapter, as the last step or load has left them."""
@@ -126,14 +112,14 @@ class LocalRound:
         # The optimizer can gain parameters in any step.
         other_tensors = get_optimized_tensors(self._optimizer.wrapper) - set(self._parameters)
         trained = {item for item in other_tensors if item.grad is not None}
-        for name, parameter in self.model.named_parameters() if trained else ():
+        for name, parameter in self.weights.model.named_parameters() if trained else ():
             if parameter in trained and parameter.grad.any():
                 raise InvalidInputError(
                     f"parameter {name} is trained but is not part of the adapter, so the update would not "
                     "fit the global model's base weights. Set its requires_grad to False"
                 )
         for name, values in self._statistics.items():
-            if not torch.equal(self.model.get_buffer(name), values):
+            if not torch.equal(self.weights.model.get_buffer(name), values):
                 raise InvalidInputError(f"training changes the buffer {name}. {STATISTICS_ADVICE}")
         learning_rates = [float(group.get("lr") or 0) for group in self._optimizer.wrapper.param_groups]
         self.progress.max_learning_rate = max(self.progress.max_learning_rate, *learning_rates)
@@ -162,7 +148,7 @@ class LocalRound:
 
     def prepare_update(self) -> None:
         """Leave the result of the steps in the adapter, and check that it derives from the parent."""
-        check_adapter_active(self.model, self._adapter_name)
+        self.weights.check_active()
         progress = self.progress
         if not self._sample.isfinite().all():
             raise InvalidInputError(
@@ -192,6 +178,6 @@ class LocalRound:
             name: values.astype(get_dtype(dtypes[name])).astype(values.dtype) if name in dtypes else values
             for name, values in tensors.items()
         }
-        load_adapter_tensors(self.model, tensors)
+        self.weights.load_tensors(tensors)
         self._optimizer.rebuild()
         self._sample = self._parent_sample = sample_elements(self._parameters)

@@ -13,14 +13,16 @@ from peft import PeftModel
 from peft.tuners.tuners_utils import BaseTunerLayer
 from torch.nn.modules.module import register_module_forward_pre_hook
 
-from fedvault.adapters.base_weights import STATISTICS_ADVICE, equals_after_rounding, get_running_statistics
+from fedvault.adapters.base_weights import STATISTICS_ADVICE
 from fedvault.adapters.names import normalize_names
 from fedvault.adapters.peft_models import (
     export_checked_tensors,
     get_adapter_parameters,
     get_adapter_tensors,
+    get_frozen_statistics,
     remove_load_rounding,
 )
+from fedvault.adapters.whole_models import equals_after_rounding
 from fedvault.errors import InvalidInputError
 from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.client_optimizers import observe_steps
@@ -47,7 +49,7 @@ def _check_loaded_tensors(tensors: dict[str, Any], start: Tensors) -> None:
 def _get_trainable_base_tensors(model: Any) -> dict[str, Any]:
     """Return the tensors outside a PeftModel's adapters that training can change, by name."""
     adapter_parameters = set(get_adapter_parameters(model))
-    return get_running_statistics(model) | {
+    return get_frozen_statistics(model) | {
         name: item
         for name, item in model.named_parameters()
         if item.requires_grad
@@ -180,7 +182,9 @@ class ModelObserver:
         _check_tensor_order(update, tensors)
         for name, tensor in tensors.items():
             # A tensor that the client or a mod has changed after the training stays as it is.
-            is_rounded = self._spec.dtype == "float32" and tensor.element_size() == 2
+            is_rounded = (
+                self._spec.dtype == "float32" and tensor.is_floating_point() and tensor.element_size() == 2
+            )
             if is_rounded and np.array_equal(update[name], tensor.float().cpu().numpy()):
                 result[name] = remove_load_rounding(tensor, self._start[name], tensor.dtype).numpy()
         return result

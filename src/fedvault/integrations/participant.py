@@ -12,11 +12,10 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from fedvault.adapters.payload import PayloadLayout
-from fedvault.adapters.reader import build_payload
 from fedvault.client.api import Client
 from fedvault.client.results import Certificate, Model
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
+from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.plans import Plan, parse_plan
 from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations.deadlines import Deadline, RoundTime
@@ -25,6 +24,7 @@ from fedvault.integrations.updates import (
     Tensors,
     add_momentum,
     check_changed,
+    convert_update,
 )
 from fedvault.ledger.heads import Head
 from fedvault.ledger.retractions import list_ancestor_rounds
@@ -157,7 +157,7 @@ class Participant:
                 "complete_round returned last"
             )
         start_time = time.monotonic()
-        update = PayloadLayout(self.spec).get_tensors(build_payload(tensors, self.spec))
+        update = convert_update(tensors, self.spec)
         for untrained in (self._parent.tensors, self.start_tensors):
             check_changed(update, untrained)
         submit = partial(self._client.submit_update, update, parent=self._parent, max_round=round_number)
@@ -214,7 +214,11 @@ class Participant:
                 # That model may be lost, or date from before the member joined.
                 _logger.warning("round %d starts without momentum: %s", model.next_round, error)
                 return model.tensors
-        return add_momentum(model.tensors, previous.tensors, model.plan.momentum)
+        # Running statistics are estimates, not steps of an optimizer, and a variance must stay nonnegative.
+        model_format = get_model_format(model.spec)
+        kept_names = {*model_format.map_constants(), *model_format.scale_exponents, *model_format.nonnegative}
+        trained = {name: values for name, values in model.tensors.items() if name not in kept_names}
+        return {**model.tensors, **add_momentum(trained, previous.tensors, model.plan.momentum)}
 
     def _read_parent_of_model(self, model: Model) -> Model:
         timeout = self._limit_timeout(MOMENTUM_TIMEOUT_SECONDS)

@@ -1,4 +1,4 @@
-"""A Trainer callback that makes a PEFT training script a member of a consortium."""
+"""A Trainer callback that makes a training script a member of a consortium."""
 
 import logging
 import math
@@ -12,23 +12,17 @@ from typing import Any, Literal
 import msgspec
 from transformers import TrainerCallback
 
-from fedvault.adapters.base_weights import check_base_model
-from fedvault.adapters.peft_models import (
-    check_model,
-    get_update_tensors,
-    load_adapter_checkpoint,
-    unwrap_model,
-)
+from fedvault.adapters.peft_models import load_adapter_checkpoint, unwrap_model
 from fedvault.client.results import Model
 from fedvault.errors import InvalidInputError
 from fedvault.formats.plans import Plan
-from fedvault.formats.spec import AdapterSpec
 from fedvault.integrations import trainer_plan
 from fedvault.integrations.data_order import derive_seed, seed_sampler
 from fedvault.integrations.local_round import LocalRound, Progress
 from fedvault.integrations.metrics import MetricNames, check_metric_names, select_metrics
 from fedvault.integrations.participant import Participant
 from fedvault.integrations.ranks import SharedParticipant
+from fedvault.integrations.trained_weights import select_weights
 from fedvault.integrations.trainer_optimizer import TrainerOptimizer
 from fedvault.integrations.trainer_schedule import Schedule
 from fedvault.integrations.updates import RepeatedUpdateError, Tensors, UnchangedUpdateError
@@ -93,7 +87,7 @@ class _SavedState(msgspec.Struct):
 
 
 class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
-    """A callback that loads the global model, and after each round submits the adapter and loads the next.
+    """A callback that loads the global model, and after each round submits its weights and loads the next.
 
     A round is one interval: the plan's steps, else `steps_per_round` optimizer steps, else an epoch. It ends
     earlier at the deadline. It continues past an interval that trained nothing, that repeated an earlier
@@ -127,7 +121,6 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         self._allow_unchecked_model = allow_unchecked_model
         # The plan of the current round. It is empty until the Trainer first calls the callback.
         self.plan = Plan()
-        self._spec: AdapterSpec
         self._parent: _Parent
         self._round: LocalRound
         self._schedule: Schedule
@@ -189,11 +182,8 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         self._is_preempted = False
 
         def join(participant: Participant) -> _Parent:
-            check_base_model(
-                self._round.model,
-                self._spec,
-                self._base_model_directory,
-                allow_unchecked_model=self._allow_unchecked_model,
+            self._round.weights.check_base_model(
+                self._base_model_directory, allow_unchecked_model=self._allow_unchecked_model
             )
             return _Parent.from_model(participant.join(), participant)
 
@@ -203,7 +193,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             progress.round_number = progress.round_number or self._last_progress.round_number
             self._optimizer, self._scheduler = TrainerOptimizer(trainer), kwargs["lr_scheduler"]
             self._round = LocalRound(
-                unwrap_model(model),
+                select_weights(model, self._consortium.run_request(lambda participant: participant.spec)),
                 self._optimizer,
                 progress,
                 allow_unchecked_model=self._allow_unchecked_model,
@@ -219,8 +209,9 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             self._interval_state, self._origin_step = saved.interval_state, saved.origin_step
             self._data_seed = saved.data_seed if state.epoch % 1 else None
             self._script_values = saved.script_values | self._script_values
-            self._spec = self._consortium.run_request(lambda participant: participant.spec)
-            check_model(self._round.model, self._spec, is_resumed=state.global_step > 0)
+            self._round.weights.check_model(
+                is_resumed=state.global_step > 0, allow_unchecked_model=self._allow_unchecked_model
+            )
             parent = self._consortium.run_request(join)
             if saved.task_id not in ("", parent.task_id):
                 # That task may have retracted the training in the optimizer's state.
@@ -430,7 +421,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         # After a stream's first pass, it skips the batches of every pass, and so the rest of this one.
         is_shifted |= bool(self._origin_step and not (self._steps_per_round or epoch_steps))
         if is_current and is_restored and progress.step_count and not self._is_finished():
-            self._round.restore_frozen_tensors(parent.start_tensors)
+            self._round.weights.restore_frozen_tensors(parent.start_tensors)
             self._follow_plan(state, progress.step_count)
             # The checkpoint of an epoch's last step precedes on_epoch_end, which a resume does not repeat.
             if is_at_boundary:
@@ -470,9 +461,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             return
         self._round.prepare_update()
         # Every rank takes part in gathering the embeddings of a sharded base model.
-        tensors = get_update_tensors(
-            self._round.model, self._spec, self._parent.start_tensors, self._round.progress.load_dtypes
-        )
+        tensors = self._round.weights.get_update(self._parent.start_tensors, self._round.progress.load_dtypes)
 
         def complete_round(participant: Participant) -> _Parent | None:
             if self._round.has_used_gradient():
@@ -562,7 +551,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
 
 def _checkpoint_inner_model(trainer: Any) -> None:
     """For a compiled PeftModel, the Trainer would save no tensor of the adapter, and load a whole model."""
-    if not hasattr(trainer.model, "_orig_mod"):
+    if not hasattr(trainer.model, "_orig_mod") or not hasattr(trainer.model, "peft_config"):
         return
     save = trainer._save
 

@@ -1,11 +1,15 @@
 """Checks, independent of any framework, that an update was trained from its parent model."""
 
 from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
 
-from fedvault.adapters.payload import Array, get_dtype
+from fedvault.adapters.exports import decode_tensors
+from fedvault.adapters.payload import Array, PayloadLayout, get_dtype
+from fedvault.adapters.reader import build_payload
 from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats.spec import AdapterSpec
 
 Tensors = Mapping[str, Array]
 
@@ -16,6 +20,11 @@ class UnchangedUpdateError(InvalidInputError):
 
 class RepeatedUpdateError(RefusedError):
     """An update that was refused as a replay. Its round still takes one that is trained further."""
+
+
+def convert_update(tensors: Mapping[str, Any], spec: AdapterSpec) -> dict[str, Array]:
+    """Return a checked copy of `tensors`, with the names and dtypes of `Update.tensors`."""
+    return decode_tensors(spec, PayloadLayout(spec).get_tensors(build_payload(tensors, spec)))
 
 
 def check_changed(update: Tensors, parent: Tensors) -> None:

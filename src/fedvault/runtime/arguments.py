@@ -31,8 +31,6 @@ class TorchModule(Protocol):
 
     def named_children(self) -> Any: ...
 
-    def state_dict(self) -> Mapping[str, Any]: ...
-
 
 def _get_class(annotation: Any) -> Any:
     """Return `annotation` without its constraints and type parameters."""

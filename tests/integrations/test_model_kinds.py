@@ -1,0 +1,285 @@
+"""Real libraries train each kind of model through both integrations, and load the result."""
+
+import itertools
+from functools import partial
+
+import pytest
+
+pytest.importorskip("flwr")
+pytest.importorskip("peft")
+
+import numpy as np
+import peft
+import safetensors.torch
+import torch
+import transformers
+from flwr.client import NumPyClient
+
+from fedvault import Client, InvalidInputError
+from fedvault.adapters.reader import build_payload, create_spec
+from fedvault.integrations.flower import run_flower_client
+from fedvault.integrations.transformers import FedvaultCallback
+from tests.cluster.governance_support import execute_proposal
+from tests.cluster.harness import TIMEOUT
+from tests.integrations import training
+from tests.integrations.tasks import MEMBER, finish_oldest_task_at_limit
+
+_task_numbers = itertools.count(1000)
+
+LLAMA = transformers.LlamaConfig(
+    vocab_size=32,
+    hidden_size=64,
+    intermediate_size=64,
+    num_hidden_layers=2,
+    num_attention_heads=2,
+    tie_word_embeddings=True,
+)
+PEFT_CONFIGS = {
+    "ia3": partial(peft.IA3Config),
+    "prompt_tuning": partial(peft.PromptTuningConfig, num_virtual_tokens=4),
+    "prefix_tuning": partial(peft.PrefixTuningConfig, num_virtual_tokens=4),
+    "adalora": partial(peft.AdaLoraConfig, total_step=10),
+    "vera": partial(peft.VeraConfig, r=4),
+    "loha": partial(peft.LoHaConfig, target_modules=["q_proj"]),
+    "oft": partial(peft.OFTConfig, r=0, oft_block_size=8, target_modules=["q_proj"]),
+    "fourierft": partial(peft.FourierFTConfig, n_frequency=16),
+    "layer_norms": partial(peft.LNTuningConfig),
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(create_module_cluster):
+    return create_module_cluster(aggregation={"privacy": "masked"})
+
+
+class Task:
+    """A task in which the peers repeat the change of the first member's update."""
+
+    def __init__(self, cluster, model, privacy="masked", options=()):
+        finish_oldest_task_at_limit(cluster)
+        self.cluster, self.name, self.home = cluster, f"task-{next(_task_numbers)}", cluster.get_home(MEMBER)
+        execute_proposal(
+            cluster, "--create-task", self.name, "--model", model, "--privacy", privacy, *options
+        )
+        self.client = cluster.get_client(MEMBER, self.name)
+
+    def run_rounds(self, train, monkeypatch, round_count=2):
+        """Return the last model, after checking that each one equals the first member's update."""
+        submit_update, updates = Client.submit_update, []
+
+        def submit_for_all(client, update, **options):
+            updates.append(update)
+            for member in self.cluster.members[1:]:
+                submit_update(self.cluster.get_client(member, self.name), update, **options)
+            return submit_update(client, update, **options)
+
+        monkeypatch.setattr(Client, "submit_update", submit_for_all)
+        train(home=self.home, task=self.name, last_round=round_count, timeout=TIMEOUT)
+        assert len(updates) == round_count
+        for number, update in enumerate(updates, 1):
+            model = self.client.get_model(number)
+            for name, values in update.items():
+                # A statistic's scale multiplies its rounding error.
+                tolerance = 1e-2 if ".running_" in name else 1e-4
+                np.testing.assert_allclose(model.tensors[name], values, 1e-4, tolerance, err_msg=name)
+        return model
+
+
+def run_trainer(model, directory, dataset=None, **options):
+    arguments = transformers.TrainingArguments(
+        directory,
+        use_cpu=True,
+        disable_tqdm=True,
+        learning_rate=3e-3,
+        per_device_train_batch_size=4,
+        save_strategy="no",
+        remove_unused_columns=False,
+    )
+    callbacks = [FedvaultCallback(**options)]
+    transformers.Trainer(
+        model, arguments, train_dataset=dataset or training.create_tiny_dataset(), callbacks=callbacks
+    ).train()
+
+
+def compute_logits(model, batch=None):
+    with torch.no_grad():
+        return model.eval()(**(batch or {"input_ids": torch.arange(8)[None]})).logits
+
+
+def create_llama(dtype=torch.float32):
+    torch.manual_seed(next(_task_numbers))
+    return transformers.LlamaForCausalLM(transformers.LlamaConfig(**LLAMA.to_dict())).to(dtype)
+
+
+@pytest.mark.parametrize("method", PEFT_CONFIGS)
+def test_trainer_trains_each_peft_method(cluster, tmp_path, monkeypatch, method):
+    create_llama().save_pretrained(tmp_path / "base")
+    load_base = partial(transformers.AutoModelForCausalLM.from_pretrained, tmp_path / "base")
+    model = peft.get_peft_model(load_base(), PEFT_CONFIGS[method](task_type="CAUSAL_LM"))
+    model.save_pretrained(tmp_path / "model-0")
+    initial_logits, task = compute_logits(model), Task(cluster, tmp_path / "model-0", "plaintext")
+    task.run_rounds(partial(run_trainer, model, tmp_path), monkeypatch).save(tmp_path / "global")
+    logits = compute_logits(peft.PeftModel.from_pretrained(load_base(), tmp_path / "global"))
+    assert torch.equal(logits, compute_logits(model)) and not torch.equal(logits, initial_logits)
+    model.save_pretrained(tmp_path / "saved")
+    assert build_payload(tmp_path / "saved", task.client.get_model().spec) == task.client.get_model().payload
+
+
+def test_method_that_saves_no_trained_weights_is_refused(tmp_path):
+    config = peft.PromptEncoderConfig(task_type="CAUSAL_LM", num_virtual_tokens=4, encoder_hidden_size=8)
+    (model := peft.get_peft_model(create_llama(), config)).save_pretrained(tmp_path)
+    with pytest.raises(InvalidInputError, match="output of this method's prompt encoder"):
+        build_payload(model, create_spec(tmp_path)[0])
+
+
+@pytest.mark.parametrize(
+    ("dtype", "is_compiled"), [(torch.float32, False), (torch.bfloat16, False), (torch.float32, True)]
+)
+def test_trainer_trains_a_sharded_checkpoint_with_tied_weights(
+    cluster, tmp_path, monkeypatch, dtype, is_compiled
+):
+    create_llama(dtype).save_pretrained(tmp_path / "model-0", max_shard_size="40KB")
+    task = Task(cluster, tmp_path / "model-0", options=("--set", "plan.momentum", "0.5"))
+    model = create_llama(dtype)
+    trained = torch.compile(model, backend="eager") if is_compiled else model
+    task.run_rounds(partial(run_trainer, trained, tmp_path), monkeypatch).save(tmp_path / "global")
+    loaded = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "global")
+    assert loaded.dtype == dtype and loaded.lm_head.weight is loaded.model.embed_tokens.weight
+    assert all(torch.equal(values, model.state_dict()[name]) for name, values in loaded.state_dict().items())
+
+
+def test_trainer_trains_a_model_whose_tensors_transformers_renames(cluster, tmp_path, monkeypatch):
+    config = transformers.ViTConfig(
+        hidden_size=32,
+        intermediate_size=32,
+        num_hidden_layers=1,
+        num_attention_heads=2,
+        image_size=8,
+        patch_size=4,
+    )
+    transformers.ViTForImageClassification(config).save_pretrained(tmp_path / "model-0")
+    model = transformers.AutoModelForImageClassification.from_pretrained(tmp_path / "model-0")
+    assert {item.name for item in create_spec(tmp_path / "model-0")[0].tensors} - model.state_dict().keys()
+    dataset = [{"pixel_values": torch.randn(3, 8, 8), "labels": index % 2} for index in range(8)]
+    train = partial(run_trainer, model, tmp_path, dataset)
+    Task(cluster, tmp_path / "model-0").run_rounds(train, monkeypatch).save(tmp_path / "global")
+    loaded, batch = (
+        type(model).from_pretrained(tmp_path / "global"),
+        {"pixel_values": torch.randn(1, 3, 8, 8)},
+    )
+    assert torch.equal(compute_logits(loaded, batch), compute_logits(model, batch))
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        (
+            lambda model: setattr(model.lm_head, "weight", torch.nn.Parameter(model.lm_head.weight.clone())),
+            "lm_head.weight.*not tied",
+        ),
+        (lambda model: setattr(model.config, "rms_norm_eps", 0.5), "rms_norm_eps is 0.5"),
+        (lambda model: peft.get_peft_model(model, peft.LoraConfig()), "has a PEFT adapter"),
+    ],
+)
+def test_trainer_refuses_another_model_before_it_trains(cluster, tmp_path, change, message):
+    (model := create_llama()).save_pretrained(tmp_path / "model-0")
+    task = Task(cluster, tmp_path / "model-0")
+    change(model)
+    with pytest.raises(InvalidInputError, match=message):
+        run_trainer(model, tmp_path, home=task.home, task=task.name, timeout=TIMEOUT)
+
+
+class StateDictClient(NumPyClient):
+    """The client of Flower's PyTorch tutorial."""
+
+    def __init__(self, model, batch, loads_arrays=True):
+        self.model, self.batch, self.loads_arrays = model, batch, loads_arrays
+
+    def fit(self, parameters, config):
+        if self.loads_arrays:
+            self.model.load_state_dict(
+                dict(zip(self.model.state_dict(), map(torch.tensor, parameters), strict=True))
+            )
+        optimizer = torch.optim.AdamW(self.model.train().parameters())
+        optimizer.zero_grad()
+        self.model(**self.batch).loss.backward()
+        optimizer.step()
+        return [values.numpy() for values in self.model.state_dict().values()], 1, {}
+
+
+def run_flower(client, **options):
+    run_flower_client(client, tensor_names=list(client.model.state_dict()), **options)
+
+
+def create_resnet():
+    config = transformers.ResNetConfig(
+        embedding_size=8, depths=[1, 1], hidden_sizes=[8, 16], layer_type="basic"
+    )
+    return transformers.ResNetForImageClassification(config)
+
+
+IMAGES = {"pixel_values": 255 * torch.rand(4, 3, 16, 16), "labels": torch.tensor([0, 1, 0, 1])}
+
+
+@pytest.mark.parametrize("privacy", ["masked", "plaintext"])
+def test_flower_trains_a_state_dict_with_fresh_batch_norms_on_raw_pixels(
+    cluster, tmp_path, monkeypatch, privacy
+):
+    safetensors.torch.save_file(create_resnet().state_dict(), tmp_path / "model-0.safetensors")
+    options = ("--set", "initial_bound", "100") if privacy == "masked" else ()
+    task = Task(cluster, tmp_path / "model-0.safetensors", privacy, options)
+    train = partial(run_flower, StateDictClient(create_resnet(), IMAGES))
+    task.run_rounds(train, monkeypatch).save(tmp_path / "global.safetensors")
+    (loaded := create_resnet()).load_state_dict(safetensors.torch.load_file(tmp_path / "global.safetensors"))
+    assert loaded.resnet.embedder.embedder.normalization.running_var.max() > 128
+
+
+@pytest.mark.parametrize("save", ["save_pretrained", "save_model", "clone"])
+def test_flower_trains_tied_weights_however_model_0_stores_them(cluster, tmp_path, monkeypatch, save):
+    model, path = (
+        create_llama(),
+        tmp_path / ("model-0" if save == "save_pretrained" else "model-0.safetensors"),
+    )
+    if save == "save_pretrained":
+        model.save_pretrained(path)
+    elif save == "save_model":
+        safetensors.torch.save_model(model, path)
+    else:
+        safetensors.torch.save_file({name: item.clone() for name, item in model.state_dict().items()}, path)
+    batch = dict.fromkeys(("input_ids", "labels"), torch.arange(8)[None])
+    result = Task(cluster, path).run_rounds(partial(run_flower, StateDictClient(model, batch)), monkeypatch)
+    assert result.spec.element_count == model.num_parameters()
+    result.save(tmp_path / "global")
+    if save == "clone":
+        model.load_state_dict(safetensors.torch.load_file(tmp_path / "global" / "model.safetensors"))
+    else:
+        safetensors.torch.load_model(model, tmp_path / "global" / "model.safetensors")
+
+
+def test_flower_client_that_loads_no_array_is_refused(cluster, tmp_path):
+    create_resnet().save_pretrained(tmp_path / "model-0")
+    task, client = (
+        Task(cluster, tmp_path / "model-0"),
+        StateDictClient(create_resnet(), IMAGES, loads_arrays=False),
+    )
+    with pytest.raises(InvalidInputError, match="differs from the received one"):
+        run_flower(client, home=task.home, task=task.name, timeout=TIMEOUT)
+
+
+def test_adapter_with_a_trained_batch_norm_keeps_its_integer_buffer(cluster, tmp_path, monkeypatch):
+    create_resnet().save_pretrained(tmp_path / "base")
+    load_base = partial(transformers.AutoModelForImageClassification.from_pretrained, tmp_path / "base")
+    model = peft.get_peft_model(
+        load_base(), peft.LoraConfig(target_modules=["convolution"], modules_to_save=["normalization"])
+    )
+    model.save_pretrained(tmp_path / "model-0")
+    dataset = [{"pixel_values": torch.randn(3, 16, 16), "labels": index % 2} for index in range(8)]
+    result = Task(cluster, tmp_path / "model-0", "plaintext").run_rounds(
+        partial(run_trainer, model, tmp_path, dataset), monkeypatch
+    )
+    result.save(tmp_path / "global")
+    loaded, batch = (
+        peft.PeftModel.from_pretrained(load_base(), tmp_path / "global"),
+        {"pixel_values": torch.randn(1, 3, 16, 16)},
+    )
+    assert torch.equal(compute_logits(loaded, batch), compute_logits(model, batch))
