@@ -118,7 +118,8 @@ def run_masked_rounds(experiment, directory, **aggregation):
                 executor.submit(run_flower_client, client, cluster.get_home(name), **options)
                 for name, client in zip(cluster.members, experiment.create_clients(), strict=True)
             ]
-        [run.result() for run in runs][0].save(path)
+        last_models = [run.result() for run in runs]
+        last_models[0].save(path)
         rounds = [cluster.get_client().get_round(number + 1) for number in range(experiment.round_count)]
     manifests = [item.model for item in rounds if item.model]
     return experiment.evaluate_state(load_file(path)) | {
