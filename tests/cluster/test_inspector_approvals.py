@@ -46,7 +46,7 @@ def list_seed_logs(cluster):
     return sorted((cluster.get_data_directory(INSPECTOR) / "seeds").iterdir())
 
 
-def test_approval_is_the_pinned_keys_signature_of_the_claim(current):
+def test_approval_is_the_inspectors_signature_of_the_claim(current):
     update, genesis = current.craft_update("member-00"), current.cluster.genesis
     statement, key = update.statement, genesis.config.active_inspectors[INSPECTOR].endpoint.public_key
     claim = current.number, "member-00", statement.fingerprint, statement.masking

@@ -144,6 +144,19 @@ def test_trainer_that_rotates_its_decryption_key_in_mid_round_masks_with_the_pin
     check_masked_round(cluster)
 
 
+def test_inspectors_rotated_key_serves_the_open_rounds_of_all_tasks(create_cluster):
+    cluster = create_cluster(aggregation=MASKED)
+    execute_proposal(cluster, "--create-task", "second", "--model", SMALL_MODEL)
+    cluster.get_client(task="second").wait_for_model(0, timeout=TIMEOUT)
+    open_round = MaskedRound(cluster, "second")
+    open_round.submit_updates(cluster.members[:2])
+    cluster.run_cli("keys", "rotate", "inspector", home="inspector-0")
+    for _ in range(2):
+        check_masked_round(cluster)
+    open_round.submit_updates(cluster.members[2:])
+    open_round.check_model()
+
+
 def test_inspector_returns_from_a_backup_or_is_replaced(create_cluster, tmp_path):
     cluster, name = create_cluster(aggregation=MASKED), "inspector-0"
     backup = copy_home(cluster.get_home(name), tmp_path / "backup", "cache")

@@ -62,7 +62,7 @@ class MaskedArithmetic:
         if parent is None:
             parent = np.random.default_rng(0).normal(0, 0.02, self.layout.element_count).astype(np.float32)
         self.parent, self.state = parent, RoundState(number, config.digest, ModelReference(0, bytes(32)), 0)
-        masked_round = open_masked_round(bytes(32), 0, self.state, config, previous, has_model)
+        masked_round = open_masked_round(bytes(32), 0, None, self.state, config, previous, has_model)
         self.parameters = MaskParameters.from_round(genesis, config, masked_round)
 
     def create_next(self, decision, has_model=True):

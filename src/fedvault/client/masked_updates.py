@@ -5,8 +5,6 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING
 
-from blake3 import blake3
-
 from fedvault.client.parents import read_parent_payload
 from fedvault.client.session import Session
 from fedvault.client.signing_keys import find_decryption_secret
@@ -36,11 +34,9 @@ class PinnedRound:
     def from_head(cls, head: Head) -> "PinnedRound":
         return cls(head.state.round, head.round_config, head.state.masked_round)
 
-    def compute_identity(self) -> bytes | None:
-        """Identify a masked round. After a recovery, a round can have a lost one's number and context."""
-        if self.masked_round is None:
-            return None
-        return blake3(self.masked_round.context + self.state.open_height.to_bytes(8)).digest()
+    @property
+    def context(self) -> bytes | None:
+        return self.masked_round.context if self.masked_round else None
 
     def get_mask_parameters(self, session: Session) -> "MaskParameters":
         from fedvault.masking.rounds import MaskParameters

@@ -72,7 +72,7 @@ class NearCopyCheck:
         self._log = SketchLog(session.home, round_state.parent.fingerprint)
         self._recent_log = SketchLog(session.home, None)
         self._privacy_log = PrivacyLog(session.home, "masked" if pinned.masked_round else "plaintext")
-        self._round_identity = pinned.compute_identity()
+        self._context = pinned.context
         self._parent_sketch: bytes | None = None
         self._change_norm: float | None = None
         self._pending_syncs: list[Callable[[], None]] = []
@@ -87,7 +87,7 @@ class NearCopyCheck:
 
     def _list_other_requests(self, fingerprint: bytes) -> list[MaskedRequest]:
         requests = dict.fromkeys(self._privacy_log.list_requests(fingerprint))
-        return [item for item in requests if item.identity != self._round_identity]
+        return [item for item in requests if item.context != self._context]
 
     def _needs_comparison(self, earlier: SketchEntry) -> bool:
         """A round takes one update of the member, so its own sketches matter only if a lost round had its id.
@@ -105,7 +105,7 @@ class NearCopyCheck:
         ledger, member = self._session.ledger, self._session.home.name
         for request in self._list_other_requests(fingerprint):
             head = await ledger.read_barrier()
-            if request.identity == PinnedRound.from_head(head).compute_identity():
+            if request.context == PinnedRound.from_head(head).context:
                 # This check's round has ended, so it takes no update.
                 continue
             query = FingerprintQuery(member, request.fingerprint)

@@ -317,8 +317,8 @@ class Submission:
 
     async def _record_request(self, signed: SignedUpdate) -> None:
         """This follows the validators' reservation, so an update that is late for it may be repeated."""
-        if identity := PinnedRound.from_head(self.head).compute_identity():
-            request = MaskedRequest(self.round_id, identity, signed.encoded.statement.fingerprint)
+        if context := PinnedRound.from_head(self.head).context:
+            request = MaskedRequest(self.round_id, context, signed.encoded.statement.fingerprint)
             log = PrivacyLog(self.session.home, "masked")
             await _write_to_home(partial(log.add_request, self.update.fingerprint, request))
 

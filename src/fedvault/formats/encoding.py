@@ -105,6 +105,7 @@ class Tag(Enum):
     NODE_CHANGE_TIME = b"fedvault/3/node-change-time\0"
     EARLY_REINSTATEMENT = b"fedvault/3/early-reinstatement\0"
     EMPTY_START = b"fedvault/3/empty-start\0"
+    LOG_LOSSES = b"fedvault/4/log-losses\0"
     MASK_CONTEXT = b"fedvault/4/mask-context\0"
     PAIR_SEED = b"fedvault/4/pair-seed\0"
     SELF_SEED = b"fedvault/4/self-seed\0"

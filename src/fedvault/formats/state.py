@@ -162,6 +162,7 @@ class State(Struct, frozen=True):
     `masked_rounds` has an entry for each task whose current round is masked, sorted by task.
     `log_losses` has the distinct entries of those rounds, in commit order.
     `resumed_rounds` has an entry for each time that a task has resumed in its current round, from version 4.
+    `log_loss_digest` covers the nonce of every LogLossRecord, so it differs in each recovered history.
     """
 
     epoch: Unsigned
@@ -183,6 +184,7 @@ class State(Struct, frozen=True):
     masked_rounds: tuple[MaskedRound, ...] = ()
     log_losses: tuple[LogLoss, ...] = ()
     resumed_rounds: tuple[RoundId, ...] = ()
+    log_loss_digest: Digest | None = None
 
     @property
     def task(self) -> str:

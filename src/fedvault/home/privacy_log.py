@@ -18,10 +18,10 @@ from fedvault.runtime.files import create_directory, create_empty_file, sync_des
 
 
 class MaskedRequest(NamedTuple):
-    """A certification request for the masked payload with `fingerprint`, in the round `identity`."""
+    """A certification request for the masked payload with `fingerprint`, in the round of `context`."""
 
     round_id: RoundId
-    identity: bytes
+    context: bytes
     fingerprint: bytes
 
 
@@ -63,14 +63,14 @@ class PrivacyLog:
         except OSError as error:
             raise self._create_error(error) from error
         return [
-            MaskedRequest(parse_round_id(name), bytes.fromhex(identity), bytes.fromhex(fingerprint))
-            for name, identity, fingerprint in re.findall(r"(\S+) ([0-9a-f]{64}) ([0-9a-f]{64})", text)
+            MaskedRequest(parse_round_id(name), bytes.fromhex(context), bytes.fromhex(fingerprint))
+            for name, context, fingerprint in re.findall(r"(\S+) ([0-9a-f]{64}) ([0-9a-f]{64})", text)
         ]
 
     def add_request(self, adapter_fingerprint: bytes, request: MaskedRequest) -> None:
         """Record `request` durably. `add_upload` and `sync` have preceded the call."""
         path = self._get_path(adapter_fingerprint, "masked")
-        line = f"\n{format_round_id(request.round_id)} {request.identity.hex()} {request.fingerprint.hex()}\n"
+        line = f"\n{format_round_id(request.round_id)} {request.context.hex()} {request.fingerprint.hex()}\n"
         try:
             # A retry appends again, because a failed fsync may have dropped the earlier line.
             with path.open("a") as file:

@@ -2,11 +2,13 @@
 
 Inspectors may have released seeds for that decision, and a second sum of most of its inputs would reveal the
 others. The tolerated liars can claim anything, so a round ends once more than f validators have lost their
-vote logs during it, of which one has run the recovery.
+vote logs during it, of which one has run the recovery. Later rounds must not repeat a lost round's pair
+seeds, so their contexts cover `State.log_loss_digest`.
 """
 
 from msgspec.structs import replace
 
+from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.round_records import LogLossRecord
 from fedvault.formats.state import LogLoss
 from fedvault.formats.thresholds import compute_fault_limit
@@ -17,6 +19,8 @@ from fedvault.ledger.transition import Transition
 
 def apply_log_loss(transition: Transition, record: LogLossRecord) -> None:
     apply_restart(transition, record)
+    digest = compute_digest(Tag.LOG_LOSSES, (transition.state.log_loss_digest, record.nonce))
+    transition.state = replace(transition.state, log_loss_digest=digest)
     fault_limit = compute_fault_limit(len(transition.config.validators))
     for _ in transition.iterate_tasks():
         state = transition.state

@@ -230,7 +230,7 @@ class Transition:
         self.round_configs = {**self.round_configs, ended.task: config}
         self.put_round(ended)
         if config.is_masked and opened.phase == "open":
-            pinned = self.genesis.consortium_id, self.state.epoch, opened, config
+            pinned = self.genesis.consortium_id, self.state.epoch, self.state.log_loss_digest, opened, config
             self.put_masked_round(open_masked_round(*pinned, previous, has_model))
         if config.version > 1 and opened.number % config.rounds.key_rotation_rounds == 0:
             # The opened round keeps the old generations, so the aggregators have a round to replace them.

@@ -39,6 +39,7 @@ def _update_clip_factors(factors: dict[str, float], norms: RoundNorms, sizes: Ma
 def open_masked_round(
     consortium_id: bytes,
     epoch: int,
+    log_loss_digest: bytes | None,
     opened: RoundState,
     round_config: Config,
     previous: MaskedRound | None,
@@ -58,7 +59,8 @@ def open_masked_round(
         if decided:
             parent_norms, later_norms = (decided, None) if has_model else (parent_norms, decided)
             _update_clip_factors(factors, decided, get_sizes(round_config))
-    pinned = consortium_id, epoch, opened.round_id, round_config.digest, opened.parent
+    history = consortium_id, epoch, log_loss_digest, opened.open_height
+    pinned = *history, opened.round_id, round_config.digest, opened.parent
     context = compute_digest(Tag.MASK_CONTEXT, (*pinned, later_norms or parent_norms))
     clip_factors = (item for item in factors.items() if item[1] < 1 and item[0] in round_config.trainers)
     return MaskedRound(opened.round_id, context, parent_norms, later_norms, tuple(sorted(clip_factors)))

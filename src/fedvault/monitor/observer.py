@@ -35,7 +35,6 @@ from fedvault.remote.status_probes import (
     ServerEntry,
     fetch_head,
     list_servers,
-    list_serving_entries,
     probe_servers,
 )
 from fedvault.runtime.files import create_directory, create_empty_file
@@ -233,7 +232,7 @@ class Observer:
         return models
 
     async def _observe_servers(self, head: Head) -> tuple[list[Probe], BlobCount | None]:
-        probes = await self._probe(list_serving_entries(head))
+        probes = await self._probe(list_servers(head.config))
         return probes, await self._blob_counter.get_count(head.config, probes, self._count_timeout)
 
     async def _fetch_observation(self) -> Observation:
@@ -245,7 +244,7 @@ class Observer:
         confirmed_time = self._update_confirmed_time(has_quorum)
         observation = Observation(time.time(), self.session.home.name, head, has_quorum, confirmed_time, [])
         if not has_quorum:
-            probes = await self._probe(list_serving_entries(head))
+            probes = await self._probe(list_servers(head.config))
             observation = replace(observation, probes=probes, errors=errors)
             return _add_refusal(observation, await self._probe_rekeyed_validators(probes))
         (

@@ -6,7 +6,7 @@ The functions retry until they are cancelled. `round_config` is the config that 
 import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import Any, TypeAlias
 
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, create_error
@@ -17,7 +17,7 @@ from fedvault.formats.masking import Masking, SeedList
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import MemberSignature, SignedStatement, Statement
 from fedvault.formats.thresholds import compute_majority
-from fedvault.ledger.inspector_endpoints import get_pinned_endpoint
+from fedvault.ledger.inspector_endpoints import get_inspector_endpoint
 from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.seeds import hash_seeds, is_release_valid, list_released_seeds
 from fedvault.network.pool import ConnectionPool
@@ -48,23 +48,29 @@ def _is_refusal(outcome: object) -> bool:
     return isinstance(outcome, RefusedError | InvalidInputError)
 
 
-def _list_seed_sources(ledger: LedgerClient, round_config: Config) -> list[tuple[str, Endpoint]]:
-    """Seeds are verified by their hashes, so an inspector may also send them under a newer key."""
-    names, current = round_config.active_inspectors, ledger.shared.head.config.active_inspectors
-    pinned = [(name, get_pinned_endpoint(ledger.shared.head.config, round_config, name)) for name in names]
-    return list(dict.fromkeys(pinned + [(name, current[name].endpoint) for name in names if name in current]))
+def _get_endpoint(ledger: LedgerClient, round_config: Config, name: str) -> Endpoint:
+    return get_inspector_endpoint(ledger.shared.head.config, round_config, name)
+
+
+async def _follow_heads(ledger: LedgerClient, has_failure: asyncio.Event) -> None:
+    """An inspector that cannot be reached may have a new address or key."""
+    await has_failure.wait()
+    with suppress(FedvaultError):
+        while True:
+            await ledger.wait_for_head(ledger.shared.head.header.height + 1)
 
 
 @asynccontextmanager
 async def _poll_inspectors(
-    pool: ConnectionPool, sources: list[tuple[str, Endpoint]], request: object, reply_type: Any
+    pool: ConnectionPool, ledger: LedgerClient, round_config: Config, request: object, reply_type: Any
 ) -> AsyncIterator[Callable[[], Awaitable[_Outcome]]]:
-    """Repeat `request` to each of `sources` during the block. Yield the function that awaits an outcome."""
-    outcomes: asyncio.Queue[_Outcome] = asyncio.Queue(len(sources))
+    """Repeat `request` to each inspector during the block. Yield the function that awaits an outcome."""
+    outcomes: asyncio.Queue[_Outcome] = asyncio.Queue(len(round_config.active_inspectors))
 
-    async def poll(name: str, endpoint: Endpoint) -> None:
+    async def poll(name: str) -> None:
         delay = MIN_RETRY_SECONDS
         while True:
+            endpoint = _get_endpoint(ledger, round_config, name)
             try:
                 outcome = await pool.call(endpoint, request, reply_type, timeout=ATTEMPT_SECONDS)
             except FedvaultError as error:
@@ -74,7 +80,7 @@ async def _poll_inspectors(
             await asyncio.sleep(delay)
             delay = min(2 * delay, MAX_RETRY_SECONDS)
 
-    async with start_tasks(*(poll(*source) for source in sources)):
+    async with start_tasks(*map(poll, round_config.active_inspectors)):
         yield outcomes.get
 
 
@@ -112,7 +118,7 @@ async def collect_approvals(
     report_cause: Callable[[str], None] = set_timeout_cause,
     is_needed: asyncio.Event | None = None,
 ) -> tuple[MemberSignature, ...]:
-    """Return the `approvals` of a MaskedUpdateRecord. `seeds` go only to the keys that the round pins.
+    """Return the `approvals` of a MaskedUpdateRecord.
 
     A standby stores the seeds, and expands them only once another inspector has failed or is late. Until
     `is_needed` is set, the caller has other work, and an inspector may take twice as long as the first.
@@ -126,7 +132,7 @@ async def collect_approvals(
     is_settled, has_approval, has_failure = asyncio.Event(), asyncio.Event(), asyncio.Event()
 
     async def send_request(name: str, is_standby: bool) -> None:
-        endpoint = get_pinned_endpoint(ledger.shared.head.config, round_config, name)
+        endpoint = _get_endpoint(ledger, round_config, name)
         request = InspectUpdate(signed, seeds, is_standby)
         signature = await pool.call(endpoint, request, Signature | None, timeout=ATTEMPT_SECONDS)
         if is_standby:
@@ -165,9 +171,12 @@ async def collect_approvals(
     standbys = list_standbys(round_config, signed.statement)
     tasks = [start_background_task(repeat_request(name, name in standbys)) for name in inspectors]
     try:
-        await wait_for_first(is_settled.wait(), has_failure.wait(), _wait_until_late(has_approval, is_needed))
-        tasks += [start_background_task(repeat_request(name, False)) for name in standbys]
-        await is_settled.wait()
+        async with start_tasks(_follow_heads(ledger, has_failure)):
+            await wait_for_first(
+                is_settled.wait(), has_failure.wait(), _wait_until_late(has_approval, is_needed)
+            )
+            tasks += [start_background_task(repeat_request(name, False)) for name in standbys]
+            await is_settled.wait()
     finally:
         # Each further inspector that stores the seeds is one more source for their release.
         delay = LATE_APPROVAL_SECONDS if len(approvals) >= required_count else 0
@@ -192,8 +201,7 @@ async def fetch_released_seeds(
     With an awaitable for `inputs`, the call can start before the decision, which saves a round trip.
     """
     request = GetReleasedSeeds(parameters.masked_round.round_id, decision)
-    sources = _list_seed_sources(ledger, round_config)
-    async with _poll_inspectors(pool, sources, request, dict[Name, SeedList]) as get_outcome:
+    async with _poll_inspectors(pool, ledger, round_config, request, dict[Name, SeedList]) as get_outcome:
         maskings = inputs if isinstance(inputs, Mapping) else await inputs
         indexes = list_released_seeds(parameters, maskings)
         parts: dict[str, bytes] = {}
@@ -214,11 +222,11 @@ async def fetch_investigated_seeds(
     """
     assert statement.masking is not None
     request = GetInvestigatedSeeds(statement.round_id, statement.member)
-    sources, current = _list_seed_sources(ledger, round_config), ledger.shared.head.config.active_inspectors
+    current = ledger.shared.head.config.active_inspectors
     # A removed inspector may never answer.
     awaited_names = round_config.active_inspectors.keys() & current.keys()
     refusals: dict[str, FedvaultError] = {}
-    async with _poll_inspectors(pool, sources, request, SeedList) as get_outcome:
+    async with _poll_inspectors(pool, ledger, round_config, request, SeedList) as get_outcome:
         while not (refusals and awaited_names <= refusals.keys()):
             name, reply = await get_outcome()
             if isinstance(reply, bytes):

@@ -3,13 +3,11 @@
 import time
 from collections.abc import Iterable
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import DEFAULT_TASK, Config, Endpoint
 from fedvault.formats.requests import GetStatus, Status
-from fedvault.ledger.heads import ChainHead
-from fedvault.ledger.inspector_endpoints import find_serving_endpoint
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import gather_all, run_with_timeout
@@ -79,16 +77,6 @@ def list_servers(config: Config) -> list[ServerEntry]:
         region = owner.region if (owner := config.members_by_name.get(name)) else NEUTRAL_REGION
         servers.append(ServerEntry(inspector.process_name, "inspector", name, region, inspector.endpoint))
     return servers
-
-
-def list_serving_entries(head: ChainHead) -> list[ServerEntry]:
-    """Return `list_servers` with the key under which each inspector serves, which may be a replaced one."""
-    return [
-        replace(item, endpoint=endpoint)
-        if item.role == "inspector" and (endpoint := find_serving_endpoint(head, item.member))
-        else item
-        for item in list_servers(head.config)
-    ]
 
 
 async def probe_servers(

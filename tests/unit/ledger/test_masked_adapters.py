@@ -169,6 +169,24 @@ def test_recovery_ends_every_masked_round_and_its_adapters(scenario):
     assert get_outcome(scenario.ledger, create_update(scenario)) == "replay"
 
 
+def test_no_round_after_a_recovery_has_the_context_of_another_history():
+    """A repeated pair seed would open an input of the lost round whose sender misses the repeated one."""
+    contexts = []
+    for variant in (None, 0, 1):
+        scenario = MaskedScenario()
+        if variant is None:
+            scenario.commit(create_log_loss(scenario, 6))
+            end_without_model(scenario)
+        else:
+            for index in range(3):
+                scenario.commit(create_log_loss(scenario, index, True, variant))
+        contexts.append(scenario.state.masked_round.context)
+        end_without_model(scenario)
+        contexts.append(scenario.state.masked_round.context)
+        assert scenario.state.round.number == 3
+    assert len(set(contexts)) == len(contexts)
+
+
 def test_lost_logs_without_a_recovery_end_no_round(scenario):
     for index in range(7):
         scenario.commit(create_log_loss(scenario, index))

@@ -8,7 +8,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats.signatures import SigningKey
 from fedvault.ledger.chain import Ledger
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.status_probes import list_serving_entries, probe_servers
+from fedvault.remote.status_probes import list_servers, probe_servers
 from fedvault.runtime.tasks import cancel_tasks
 
 # One organization's requests cause at most one probe of each of its servers in this time.
@@ -25,7 +25,7 @@ class ReachabilityProber:
 
     async def _probe_organization(self, organization: str, timeout: float, start_time: float) -> list[str]:
         await asyncio.sleep(start_time - time.monotonic())
-        servers = [item for item in list_serving_entries(self._ledger.head) if item.member == organization]
+        servers = [item for item in list_servers(self._ledger.head.config) if item.member == organization]
         # A kept connection would still work after a firewall has begun to refuse new ones.
         pool = ConnectionPool(self._key)
         try:
