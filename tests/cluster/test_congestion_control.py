@@ -21,7 +21,10 @@ def test_doctor_names_the_own_server_that_lacks_bbr(cluster, tmp_path):
         return [message.partition(";")[0] for message in messages if "is reno" in message]
 
     (tmp_path / "sitecustomize.py").write_text(REPLACE_BBR)
-    cluster.stop("member-00-storage-0")
-    cluster.start("member-00-storage-0", environment={"PYTHONPATH": str(tmp_path)})
-    assert list_warnings("member-00") == ["member-00-storage-0: the congestion control is reno"]
+    # An accepted socket has the algorithm of the listener, which the member's servers share.
+    names = cluster.list_names(member="member-00")
+    cluster.stop(*names)
+    cluster.start(*names, environment={"PYTHONPATH": str(tmp_path)})
+    (warning,) = list_warnings("member-00")
+    assert all(name in warning for name in names) and warning.endswith(": the congestion control is reno")
     assert list_warnings("member-01") == []

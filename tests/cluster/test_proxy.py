@@ -11,6 +11,7 @@ import pytest
 
 from fedvault.network.proxy import PROXY_VARIABLE, SHARED_PROXY_VARIABLES
 from tests.cluster.harness import TIMEOUT, run_cli
+from tests.cluster.proxied_trainer import SERVER_MEMBERS
 from tests.support.http_proxy import requires_tinyproxy
 
 ESTABLISHED_STATE, LISTEN_STATE = "01", "0A"
@@ -22,22 +23,38 @@ def create_environment(**variables):
     return {name: value for name, value in os.environ.items() if name not in names} | variables
 
 
-@requires_tinyproxy
-def test_trainer_without_a_route_or_an_open_port_completes_rounds_through_the_proxy(tmp_path):
+def run_isolated_trainer(module, directory):
     commands = (["unshare", *options, "--net", "true"] for options in ([], ["--user", "--map-root-user"]))
     if not shutil.which("ip") or all(
         subprocess.run(item, capture_output=True).returncode for item in commands
     ):
         pytest.skip("this machine lacks ip, or does not permit network namespaces")
     result = subprocess.run(
-        [sys.executable, "-m", "tests.cluster.proxied_trainer", tmp_path],
+        [sys.executable, "-m", module, directory],
         cwd=Path(__file__).parents[2],
         env=create_environment(OPENBLAS_NUM_THREADS="1"),
         capture_output=True,
         text=True,
     )
     assert result.returncode == 0, result.stderr
-    report = json.loads(result.stdout)
+    return json.loads(result.stdout)
+
+
+@requires_tinyproxy
+def test_trainer_that_reaches_only_two_gateways_on_port_443_does_everything(tmp_path):
+    report = run_isolated_trainer("tests.cluster.gateway_trainer", tmp_path)
+    gateways = ["198.18.0.1:443", "198.18.0.2:443"]
+    assert report["without_gateway"]["error"] in ("timeout", "no_quorum")
+    assert [f"{rule['host']}:{rule['port']}" for rule in report["firewall"]["rules"]] == gateways
+    assert [sorted(inputs) for inputs in report["rounds"]] == [["clinic", *SERVER_MEMBERS]] * 3
+    assert report["doctor_errors"] == []
+    assert set(report["tunnels"]) == set(gateways)
+    assert 0 < report["max_connection_count"] <= 8 and report["reset_count"] > 0
+
+
+@requires_tinyproxy
+def test_trainer_without_a_route_or_an_open_port_completes_rounds_through_the_proxy(tmp_path):
+    report = run_isolated_trainer("tests.cluster.proxied_trainer", tmp_path)
     assert report["direct"]["error"] in ("timeout", "no_quorum")
     expected_inputs = ["clinic", "member-0", "member-1", "member-2", "member-3"]
     assert [sorted(inputs) for inputs in report["rounds"]] == [expected_inputs] * 2

@@ -8,20 +8,22 @@ import shlex
 import shutil
 import subprocess
 import sys
+import tempfile
 from collections import defaultdict
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
 from fedvault.cli.main import INTERRUPTED_EXIT_STATUS
-from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 
 UNIT_DIRECTORY = Path(__file__).parents[2] / "deploy" / "systemd"
 UNIT_NAMES = sorted(path.name for path in UNIT_DIRECTORY.glob("*.service"))
 MEMBER = "member-00"
 MAX_EXPOSURE = 20
+OTHER_USER_ID = 54321
 _PR_CAPBSET_DROP, _PR_SET_MDWE = 24, 65
 
 
@@ -114,6 +116,65 @@ def test_systemd_accepts_the_units_and_rates_them_as_confined(tmp_path):
     for options in (["verify"], ["security", "--offline=true", f"--threshold={MAX_EXPOSURE}"]):
         result = subprocess.run(["systemd-analyze", *options, *paths], capture_output=True, text=True)
         assert result.returncode == 0 and str(tmp_path) not in result.stderr, result
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd-analyze is not installed")
+def test_printed_unit_is_accepted_and_as_confined_as_those_of_the_roles(tmp_path):
+    text = run_cli("deploy", "systemd").stdout
+    shared_text = (UNIT_DIRECTORY / "fedvault-.service.d" / "common.conf").read_text()
+    assert shared_text[shared_text.index("LockPersonality") :] in text
+    (path := tmp_path / "fedvault.service").write_text(
+        text.replace("/opt/fedvault/bin/fedvault", "/bin/true")
+    )
+    for options in (["verify"], ["security", "--offline=true", f"--threshold={MAX_EXPOSURE}"]):
+        result = subprocess.run(["systemd-analyze", *options, path], capture_output=True, text=True)
+        assert result.returncode == 0 and str(tmp_path) not in result.stderr, result
+
+
+@pytest.mark.parametrize("kind", ["systemd", "compose"])
+def test_printed_command_completes_a_round_as_another_user(create_cluster, kind):
+    """The user reads only what the unit leaves accessible. Without root, it is the test's own user."""
+    text = run_cli("deploy", kind).stdout
+    if kind == "systemd":
+        arguments = shlex.split(re.search(r"^ExecStart=\S+ (.*)$", text, re.MULTILINE)[1])
+    else:
+        arguments = [*re.findall(r"^      - ([-a-z]\S*)$", text, re.MULTILINE), "--home=/etc/fedvault"]
+    cluster = create_cluster(start=False, aggregation={"privacy": "masked"})
+    own_names, monitor_port = cluster.list_names(member=MEMBER), cluster.spare_ports[0]
+    cluster.start(
+        *set(cluster.list_names()) - {*own_names, *cluster.list_names(member="member-01")}, wait=False
+    )
+    with ExitStack() as stack:
+        root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        ignored = shutil.ignore_patterns("admin.key", "submit.key", "decryption.key")
+        shutil.copytree(cluster.get_home(MEMBER), root / "home", ignore=ignored)
+        for name in own_names:
+            shutil.copytree(cluster.get_data_directory(name), root / "data" / name.removeprefix(f"{MEMBER}-"))
+        user = (
+            {"user": OTHER_USER_ID, "group": OTHER_USER_ID, "extra_groups": []} if os.geteuid() == 0 else {}
+        )
+        if user:
+            subprocess.run(["chown", "-R", f"{OTHER_USER_ID}:{OTHER_USER_ID}", root], check=True)
+            check = ["env", sys.executable, "-c", "import fedvault"]
+            if subprocess.run(check, cwd="/", capture_output=True, **user).returncode:
+                pytest.skip("other users cannot read this installation")
+        command = " ".join(arguments).replace("/etc/fedvault", "home").replace("/var/lib/fedvault", "data")
+        command = command.replace("0.0.0.0:7400", cluster.select_processes(own_names)[0].address)
+        command = re.sub(r"[0-9.]+:7390", f"127.0.0.1:{monitor_port}", command)
+        process = subprocess.Popen([sys.executable, "-m", "fedvault", *command.split()], cwd=root, **user)
+        stack.enter_context(process)
+        stack.callback(process.terminate)
+        cluster.get_client().wait_for_model(0, timeout=TIMEOUT)
+        assert len(cluster.run_round().manifest.inputs) == 4
+        opener = build_opener(ProxyHandler({}))
+
+        def read_metrics():
+            with suppress(OSError):
+                return opener.open(f"http://127.0.0.1:{monitor_port}/metrics").read().decode()
+
+        wait_until(lambda: "fedvault_ledger_quorum 1.0" in (read_metrics() or ""))
+        process.terminate()
+        assert process.wait(TIMEOUT) == 0
 
 
 def test_units_complete_a_round_with_only_their_credentials(create_cluster, tmp_path):

@@ -1,6 +1,7 @@
 """The options and parameter types that commands share."""
 
 import math
+import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -13,6 +14,7 @@ from fedvault.errors import InvalidInputError
 F = TypeVar("F", bound=Callable[..., Any])
 
 MAX_TIMEOUT_SECONDS = 10**8
+GATEWAY_VARIABLE = "FEDVAULT_GATEWAY"
 _TASK_KEY = "fedvault.task"
 PATH = click.Path(path_type=Path)
 ROLE_CHOICES: tuple[str, ...] = ("trainer", "validator", "storage", "aggregator")
@@ -84,9 +86,36 @@ def get_explicit_timeout() -> float | None:
     return None if is_default else float(context.params["timeout"])
 
 
+def _store_gateway(context: click.Context, parameter: click.Parameter, value: str | None) -> None:
+    """The variable reaches every client of the command, also those of its worker processes."""
+    if value is None or value == (previous := os.environ.get(GATEWAY_VARIABLE)):
+        return
+    from fedvault.network.tunnels import parse_gateways
+
+    parse_gateways(value)
+    os.environ[GATEWAY_VARIABLE] = value
+    if previous is None:
+        context.call_on_close(lambda: os.environ.pop(GATEWAY_VARIABLE))
+    else:
+        context.call_on_close(lambda: os.environ.update({GATEWAY_VARIABLE: previous}))
+
+
+gateway_option = click.option(
+    "--gateway",
+    metavar="HOST:PORT[,...]",
+    envvar=GATEWAY_VARIABLE,
+    show_envvar=True,
+    expose_value=False,
+    callback=_store_gateway,
+    help="Connect only to these ports of members, which forward to the other servers.",
+)
+
+
 def client_options(default_timeout: float = 60.0) -> Callable[[F], F]:
-    """Add --home, --timeout and --json. The command receives `home` and `timeout`."""
-    return lambda function: home_option(timeout_option(default_timeout)(json_option(function)))
+    """Add --home, --gateway, --timeout and --json. The command receives `home` and `timeout`."""
+    return lambda function: home_option(
+        gateway_option(timeout_option(default_timeout)(json_option(function)))
+    )
 
 
 def _store_task(context: click.Context, parameter: click.Parameter, value: str | None) -> None:

@@ -84,6 +84,7 @@ class Client:
     and must not call the client.
     Rounds, updates and models are those of `task`: by default the one in FEDVAULT_TASK, or else `default`.
     A member that has been in several tasks signs nothing unless it names the task.
+    `gateway` is "HOST:PORT[,...]", by default FEDVAULT_GATEWAY: the only addresses to which it connects.
     """
 
     @check_arguments
@@ -93,6 +94,7 @@ class Client:
         on_progress: Callable[[str], None] | None = None,
         *,
         task: str | None = None,
+        gateway: str | None = None,
     ) -> None:
         task = task_selection.find_named_task(task)
         self.task = DEFAULT_TASK if task is None else task
@@ -108,7 +110,7 @@ class Client:
         self._thread.start()
 
         async def create_session() -> Session:
-            return Session(self.home, task)
+            return Session(self.home, task, gateway)
 
         try:
             self.session = self._queue_operation(create_session(), None).result()

@@ -20,6 +20,7 @@ from fedvault.home.directory import Home
 from fedvault.home.trusted_epochs import apply_trusted_epoch
 from fedvault.ledger.placement import select_nodes
 from fedvault.network.pool import ConnectionPool
+from fedvault.network.tunnels import Gateways, parse_gateways
 from fedvault.remote.key_sharing import KeySharer
 from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import Head, LedgerClient
@@ -81,15 +82,21 @@ class Session:
     access to blobs.
     """
 
-    def __init__(self, home: Home, task: str | None = DEFAULT_TASK) -> None:
+    def __init__(self, home: Home, task: str | None = DEFAULT_TASK, gateway: str | None = None) -> None:
         omit_memory_from_core_dumps()
         self.is_task_named = task is not None
         # Whether the member is in a task that the config's `past_participants` may lack; None until queried.
         self.has_version_2_tasks: bool | None = None
         self.home, self.genesis = home, home.genesis
         key = home.load_signing_key(list_connection_key_names(home)[-1])
-        self.pool = ConnectionPool(key, load_keys=partial(home.load_signing_keys, "client"))
-        self.query_pool = ConnectionPool(key, load_keys=partial(_load_connection_keys, home))
+        create_pool = partial(ConnectionPool, key, load_keys=partial(_load_connection_keys, home))
+        addresses = parse_gateways(gateway)
+        self.gateway, self.gateways = (
+            ",".join(addresses),
+            Gateways(addresses, create_pool) if addresses else None,
+        )
+        self.pool = create_pool(load_keys=partial(home.load_signing_keys, "client"), gateways=self.gateways)
+        self.query_pool = create_pool(gateways=self.gateways)
         self.ledger = LedgerClient(
             self.genesis, self.query_pool, home.name, home.directory / "cache" / "head"
         ).for_task(task or DEFAULT_TASK)
@@ -149,7 +156,7 @@ class Session:
             with suppress(InvalidInputError):
                 for key in self.home.load_signing_keys(name):
                     if key.public_key in identities:
-                        return ConnectionPool(key)
+                        return ConnectionPool(key, gateways=self.gateways)
         raise RefusedError(f"{self.home.key_directory} has neither the client nor the admin key in force")
 
     def _get_update_geometry(self) -> Geometry:
@@ -257,5 +264,7 @@ class Session:
         self.take_pair_masks()
         self.kernel_threads.close()
         await asyncio.gather(self.pool.close(), self.query_pool.close())
+        if self.gateways:
+            await self.gateways.close()
         self.buffers.max_idle_bytes = 0
         self.buffers.trim_idle_buffers(0)

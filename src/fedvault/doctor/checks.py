@@ -274,17 +274,19 @@ def diagnose_home(
     With `acknowledges`, the changes among these findings are not reported again.
     """
     home = Home(directory)
-    data_directories = [item for path in data_directories for item in (path, *_list_server_directories(path))]
+    server_directories = [
+        item for path in data_directories for item in (path, *_list_server_directories(path))
+    ]
     findings = [
         *_check_genesis(home),
         *_check_key_files(home),
         *map(_create_host_finding, check_host()),
-        *map(_check_disk, (directory, *data_directories)),
+        *map(_check_disk, (directory, *server_directories)),
     ]
     for checked_directory in (directory, *data_directories):
         findings += _check_file_owners(checked_directory)
     if not any(item.level == "error" and item.check in ("genesis", "keys") for item in findings):
-        findings += (item for path in data_directories for item in _check_directory_owner(home, path))
+        findings += (item for path in server_directories for item in _check_directory_owner(home, path))
         with Client(directory, task=DEFAULT_TASK) as client:
             findings += client.run(_check_consortium(client.session, timeout, acknowledges), None)
     return findings

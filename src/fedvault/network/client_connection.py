@@ -5,7 +5,8 @@ import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any
+from functools import partial
+from typing import TYPE_CHECKING, Any
 
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.encoding import Buffer
@@ -24,8 +25,11 @@ from fedvault.network.resolver import Resolver
 from fedvault.network.routes import format_key_route, format_name_route
 from fedvault.network.session import ControlConnection
 from fedvault.network.sockets import connect_socket
-from fedvault.network.tls import ServerAbsentError, TlsContext
+from fedvault.network.tls import ProtocolVersionError, ServerAbsentError, TlsContext
 from fedvault.network.turns import TurnQueue
+
+if TYPE_CHECKING:
+    from fedvault.network.tunnels import Gateways, Tunnel
 
 # As an endpoint's public_key, this value accepts any server. It is only for replies that verify themselves
 # (epoch proofs). Of a shared port, it selects the validator unless the call has a `server_name`.
@@ -59,7 +63,8 @@ class Peer:
     client_key: SigningKey
     # The server that answers on a shared port if none has `public_key`.
     server_name: str = ""
-    # All peers of a pool share this.
+    # All peers of a pool share these.
+    gateways: "Gateways | None" = None
     rates: PeerRates = field(default_factory=PeerRates)
     refused_keys: set[bytes] = field(default_factory=set)
     connection: "ClientConnection | None" = None
@@ -134,13 +139,15 @@ class ClientConnection(ControlConnection):
         # When a proxy opened the tunnel, and the duration of the TLS handshake through it.
         self._tunnel_time: float | None = None
         self._tunnel_round_trip = 0.0
+        self._gateway_tunnel: Tunnel | None = None
         # A second connection to a silent server, and the checks since its handshake.
         self._probe: ClientConnection | None = None
         self._probe_check_count = 0
 
     @property
     def is_idle(self) -> bool:
-        return self.is_established and not self._calls and not self.queued_bytes
+        has_streams = self.multiplexer and self.multiplexer.streams
+        return self.is_established and not (self._calls or self.queued_bytes or has_streams)
 
     @property
     def is_refused(self) -> bool:
@@ -166,9 +173,14 @@ class ClientConnection(ControlConnection):
         if round(silent_seconds / limits.ping_interval) < SUSPICION_INTERVAL_COUNT:
             self._close_probe()
             return False
+        if self.multiplexer:
+            # A probe would double the connections through a proxy, and every stream is already late.
+            return True
         if self._probe is None:
             peer.is_down, self._probe_check_count = True, 0
-            copy = Peer(peer.address, peer.public_key, peer.client_key, peer.server_name)
+            copy = Peer(peer.address, peer.public_key, peer.client_key, peer.server_name, peer.gateways)
+            if self._gateway_tunnel:
+                self._gateway_tunnel.record_failure()
             self._probe = ClientConnection(
                 self.context, limits, copy, lambda _: False, self._resolver, self.turns, self._data_limit
             )
@@ -181,6 +193,8 @@ class ClientConnection(ControlConnection):
 
     def check_peer(self) -> None:
         now, peer = self.loop.time(), self._peer
+        if self._gateway_tunnel:
+            self._gateway_tunnel.check_progress(self, is_in_use=self.is_used or bool(self._calls))
         if self.is_used or not self.is_idle:
             self.is_used, self._use_time = False, now
         if now - self._use_time < self.limits.idle_timeout or peer.is_down:
@@ -197,6 +211,13 @@ class ClientConnection(ControlConnection):
     async def open_socket(self, connection: Connection) -> None:
         """Attach a socket to `connection`, which is this one or a data connection, or close it."""
         try:
+            if self._peer.gateways:
+                tunnel = self._gateway_tunnel = await self._peer.gateways.open_tunnel(self._peer)
+                self._tunnel_time = self.loop.time()
+                self.attach_socket(tunnel.socket)
+                if not self.is_closed:
+                    self.set_timer(tunnel.timeout, partial(tunnel.end_late_session, self, "TLS handshake"))
+                return
             if proxy := find_proxy(address := self._peer.address):
                 stream = await open_tunnel(proxy, address, self.limits, self._resolver)
                 self._tunnel_time = self.loop.time()
@@ -217,6 +238,8 @@ class ClientConnection(ControlConnection):
                 f"the server has public_key={peer_key.hex()}, expected {expected.hex()}"
             )
         self._peer.is_down = False
+        if self._gateway_tunnel:
+            self._gateway_tunnel.record_handshake()
         if self._tunnel_time is not None:
             self._tunnel_round_trip = min(self.loop.time() - self._tunnel_time, MAX_TUNNEL_ROUND_TRIP_SECONDS)
         self.server_key = peer_key
@@ -233,6 +256,11 @@ class ClientConnection(ControlConnection):
         return super().compute_connection_count(body_bytes) if self._tunnel_time is None else 1
 
     def _fail(self, error: Exception) -> None:
+        if self._gateway_tunnel:
+            self._gateway_tunnel.record_failure()
+            # The gateway can forge the alert of another release, and none of its errors may be final.
+            if isinstance(error, ProtocolVersionError):
+                error = UnavailableError(str(error))
         self._has_violation = isinstance(error, InvalidInputError)
         super()._fail(error)
 
@@ -252,6 +280,8 @@ class ClientConnection(ControlConnection):
             report_exception(switch_error)
         self.close_error = error
         self._close_probe()
+        if self._gateway_tunnel:
+            self._gateway_tunnel.close()
         self.opener.close_connections()
         self.connect_task.cancel()
         self.handshake_ended.set()
@@ -384,6 +414,8 @@ class ClientConnection(ControlConnection):
                 self.sender.accept_body(call_id, ranges)
         elif kind == frames.ACKNOWLEDGE:
             self.handle_acknowledgement(payload)
+        elif kind in frames.STREAM_KINDS and self.multiplexer:
+            self.multiplexer.handle_frame(kind, call_id, payload, body_length)
         elif kind != frames.ERROR:
             raise InvalidInputError(f"unexpected frame kind={kind}")
         elif call is not None:

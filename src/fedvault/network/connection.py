@@ -19,7 +19,7 @@ from fedvault.network.body_sender import BodySender
 from fedvault.network.callbacks import report_exception
 from fedvault.network.frames import DATA, HEADER, FrameParser
 from fedvault.network.incoming_body import IncomingBody
-from fedvault.network.limits import MIN_PIECE_BYTES, Limits
+from fedvault.network.limits import MIN_PIECE_BYTES, SEGMENT_BYTES, Limits
 from fedvault.network.tls import (
     CHUNK_BYTES,
     RECORD_BYTES,
@@ -65,6 +65,8 @@ class Connection(ABC):
         self._tls = TlsSession(context)
         self._socket: socket.socket
         self._descriptor = -1
+        # A session through a gateway has one end of a socket pair.
+        self._is_tcp = True
         self._timer: asyncio.TimerHandle | None = None
         self._queue: deque[Buffer] = deque()
         self._low_watermark = 1
@@ -110,6 +112,7 @@ class Connection(ABC):
     def attach_socket(self, stream: socket.socket, hello: bytes = b"") -> None:
         """Take ownership of the connected `stream` and start the handshake, with a server's input `hello`."""
         self._socket, self._descriptor = stream, stream.fileno()
+        self._is_tcp = stream.family != socket.AF_UNIX
         self.loop.add_reader(self._descriptor, self._read)
         timeout = self.limits.handshake_timeout
         self.close_after(timeout, UnavailableError(f"no TLS handshake within {timeout} s"))
@@ -121,6 +124,12 @@ class Connection(ABC):
                 self._advance_handshake()
         except Exception as error:
             self._fail(error)
+
+    def detach_socket(self) -> socket.socket:
+        """End this connection and its TLS session, but not the TCP connection, which the caller then owns."""
+        stream = self._socket.dup()
+        self.close(UnavailableError("the connection has become a tunnel"))
+        return stream
 
     def set_routes(self, routes: Sequence[bytes]) -> None:
         """Name the server behind a shared port, before `attach_socket`."""
@@ -135,7 +144,9 @@ class Connection(ABC):
         return sockets.read_round_trip(self._socket)
 
     def read_segment_bytes(self) -> int:
-        return self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+        return (
+            self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) if self._is_tcp else SEGMENT_BYTES
+        )
 
     def read_acknowledged_bytes(self) -> int:
         return sockets.read_acknowledged_bytes(self._socket)
@@ -202,7 +213,11 @@ class Connection(ABC):
             for _ in range(CHUNKS_PER_EVENT):
                 if self._read_chunk_in_turn() < CHUNK_BYTES or self.is_closed:
                     break
-            if not self.is_closed and (self.parser.missing_piece_bytes or self._low_watermark > 1):
+            if (
+                self._is_tcp
+                and not self.is_closed
+                and (self.parser.missing_piece_bytes or self._low_watermark > 1)
+            ):
                 self._update_low_watermark()
         except Exception as error:
             self._fail(error)
@@ -362,6 +377,8 @@ class Connection(ABC):
 
         The length is 0 until the socket holds less than half of that limit.
         """
+        if not self._is_tcp:
+            return 2 * MIN_PIECE_BYTES, 0
         window_bytes, unsent_bytes = sockets.read_send_state(self._socket)
         limit_bytes = min(max(window_bytes, MIN_PIECE_BYTES), CHUNK_BYTES)
         if 2 * unsent_bytes >= limit_bytes:

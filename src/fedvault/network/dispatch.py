@@ -126,14 +126,19 @@ class ServerConnection(ControlConnection):
         self._cancel_calls()
         self.close_data_connections()
         self.send_frame(frames.ERROR, 0, frames.encode_error(error))
+        if self.multiplexer:
+            self.multiplexer.close(str(error))
         self.close_after(self.limits.refusal_timeout, error)
 
     def update_usage(self) -> None:
+        super().update_usage()
         if self.index and self.control:
             self.control.update_usage()
         usage, partial_frame = self.usage, self.parser.partial
         call_count = self._running_task_count + len(self._uploads) + len(self.sender.bodies)
         buffered_bytes = self._spooled_bytes + self._request_bytes
+        if self.multiplexer:
+            buffered_bytes += self.multiplexer.buffered_bytes
         if partial_frame:
             buffered_bytes += len(partial_frame)
         if self.queued_bytes:
@@ -204,6 +209,12 @@ class ServerConnection(ControlConnection):
         elif kind == frames.ACKNOWLEDGE:
             self.handle_acknowledgement(payload)
             return
+        elif kind in frames.STREAM_KINDS:
+            self._handle_stream_frame(kind, call_id, payload, body_length)
+            return
+        elif kind == frames.TUNNEL and can_join:
+            self._start_tunnel()
+            return
         elif kind == frames.JOIN and can_join:
             self._join(payload, call_id)
             return
@@ -228,6 +239,27 @@ class ServerConnection(ControlConnection):
             self._start_upload(call_id, call, body_length)
         else:
             self._run_handler(call_id, call)
+
+    def _handle_stream_frame(self, kind: int, stream_id: int, payload: bytes, body_length: int) -> None:
+        try:
+            if (gateway := self._server.gateway) is None:
+                raise UnavailableError("this server is no gateway")
+            member = gateway.check_member(self.peer_key)
+        except FedvaultError as error:
+            self.refuse(error)
+            return
+        self.multiplexer = self.multiplexer or gateway.create_multiplexer(self, member)
+        if kind == frames.STREAM_OPEN:
+            gateway.open_stream(self.multiplexer, member, stream_id, payload)
+        else:
+            self.multiplexer.handle_frame(kind, stream_id, payload, body_length)
+
+    def _start_tunnel(self) -> None:
+        """A gateway has checked this server's key. Its client then authenticates like any new peer."""
+        self.send_frame(frames.TUNNEL, 0)
+        self.flush()
+        if not self.is_closed:
+            self._server.accept_connection(self.detach_socket())
 
     def _join(self, session_id: bytes, index: int) -> None:
         self._server.sessions.pop(self.session_id, None)

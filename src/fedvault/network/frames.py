@@ -16,6 +16,7 @@ A frame is a header (kind u8, call_id u64, payload_length u32, body_length u64; 
     ECHO          client  none; the connection itself sends a REPLY with the server's monotonic time (CLOCK)
     JOIN          client  a session id; call_id is an index that the session has not used before
     ACKNOWLEDGE   either  PIECE_COUNT entries: a data connection's index, and its count of received pieces
+    TUNNEL        either  none; a gateway's first frame, and the answer, which a new TLS handshake follows
 
 A session is a control connection, and the data connections that have joined it. A connection whose first
 frame is JOIN is a data connection, and carries only DATA and PING. A piece may therefore precede its REQUEST
@@ -32,7 +33,9 @@ from fedvault.network.incoming_body import IncomingBody
 from fedvault.network.limits import MAX_ERROR_CHARACTERS, MAX_KEPT_RANGES, MAX_MESSAGE_BYTES
 
 REQUEST, NOTIFICATION, CANCEL, REPLY, ERROR, ACCEPT_BODY, DATA, PING, ECHO, JOIN, ACKNOWLEDGE = range(1, 12)
-RESUME = 12
+RESUME, TUNNEL = 12, 13
+# streams.py describes these.
+STREAM_KINDS = STREAM_OPEN, STREAM_READY, STREAM_BYTES, STREAM_CREDIT, STREAM_CLOSE = range(32, 37)
 # The start and the end. A sender ignores the ranges that are out of order.
 RANGE = struct.Struct("<QQ")
 PIECE_COUNT = struct.Struct("<QQ")

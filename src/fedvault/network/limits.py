@@ -14,6 +14,8 @@ MAX_DATA_CONNECTIONS = 16
 MIN_PIECE_BYTES = 32 << 10
 # Of one body: the received ranges that a later session need not send again.
 MAX_KEPT_RANGES = 128
+# Bytes of one stream through a gateway, in one direction, that its receiver may have to buffer.
+STREAM_WINDOW_BYTES = 1 << 20
 # One frame acknowledges the pieces of this many seconds. The piece that completes a body does not wait.
 ACKNOWLEDGEMENT_DELAY = 0.25
 
@@ -103,6 +105,13 @@ class Limits:
     # the client has read the reason.
     refusal_timeout: float = 2.0
 
+    # A gateway's streams. Beyond the second limit, the member with the most loses its oldest one.
+    max_streams_per_member: int = 2048
+    max_streams: int = 16384
+    # tunnels.py has the rules by which a client leaves one of several gateways.
+    gateway_timeout: float = 5.0
+    min_gateway_byte_rate: float = 1e6
+
 
 DEFAULT_LIMITS = Limits()
 
@@ -113,6 +122,7 @@ def fit_to_descriptor_limit(limits: Limits) -> Limits:
     return replace(
         limits,
         max_connections=min(limits.max_connections, descriptor_count // 2),
+        max_streams=min(limits.max_streams, descriptor_count // 8),
         max_endpoints=min(limits.max_endpoints, descriptor_count // 4),
         max_data_connections=min(limits.max_data_connections, descriptor_count // 16),
         # A server has two sets of handshakes.

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequenc
 from contextlib import asynccontextmanager, suppress
 from copy import copy
 from itertools import islice
-from typing import Any, Protocol, TypeVar, overload
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar, overload
 
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.encoding import Buffer, decode_typed
@@ -29,6 +29,9 @@ from fedvault.network.resolver import Resolver
 from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 from fedvault.network.turns import TurnQueue
 from fedvault.runtime.tasks import gather_all
+
+if TYPE_CHECKING:
+    from fedvault.network.tunnels import Gateways
 
 __all__ = ["ANY_SERVER_KEY", "ConnectionPool", "UnexpectedServerKeyError"]
 
@@ -63,6 +66,7 @@ class ConnectionPool:
 
     `load_keys` returns all of the identity's keys, oldest first. During a rotation only a server knows which
     one it accepts, so its refusal is `unauthorized` only once it has refused them all.
+    With `gateways`, which the caller closes, the pool opens no connection of its own.
     """
 
     def __init__(
@@ -73,7 +77,9 @@ class ConnectionPool:
         limits: Limits = DEFAULT_LIMITS,
         versions: tuple[bytes, ...] = PROTOCOL_VERSIONS,
         resolver: Resolver | None = None,
+        gateways: "Gateways | None" = None,
     ) -> None:
+        self._gateways = gateways
         self._key, self._load_keys, self._versions = key, load_keys, versions
         self._contexts = {key.public_key: TlsContext(key, is_server=False, versions=versions)}
         self._limits = fit_to_descriptor_limit(limits)
@@ -109,7 +115,9 @@ class ConnectionPool:
         peer = self._peers.get(identity)
         if peer is None:
             self._evict_idle_peers(max(0, len(self._peers) + 1 - self._limits.max_endpoints))
-            peer = self._peers[identity] = Peer(*identity, self._key, rates=self._rates)
+            peer = self._peers[identity] = Peer(
+                *identity, self._key, gateways=self._gateways, rates=self._rates
+            )
         self._peers.move_to_end(identity)
         return peer
 
@@ -321,8 +329,11 @@ class ConnectionPool:
         peer = self._peers.get((endpoint.address, endpoint.public_key))
         return bool(peer and peer.connection and not peer.is_down and peer.connection.is_receiving_message)
 
-    async def _wait_for_handshake(self, endpoint: EndpointLike) -> ClientConnection:
-        connection = self._get_connection(self.get_peer(endpoint))
+    async def open_session(self, endpoint: EndpointLike, server_name: str = "") -> ClientConnection:
+        """Return the established connection to `endpoint`; raise FedvaultError if its handshake fails."""
+        peer = self.get_peer(endpoint)
+        peer.server_name = server_name or peer.server_name
+        connection = self._get_connection(peer)
         await connection.handshake_ended.wait()
         if connection.is_closed:
             raise connection.create_close_error()
@@ -333,7 +344,7 @@ class ConnectionPool:
 
         Also start to open the data connections for calls whose bodies have `body_bytes` together.
         """
-        (await self._wait_for_handshake(endpoint)).opener.open_connections(body_bytes)
+        (await self.open_session(endpoint)).opener.open_connections(body_bytes)
 
     def get_round_trip(self, endpoint: EndpointLike) -> float:
         """Return the kernel's measurement of the round trip in seconds, or 0 without a connection."""

@@ -5,7 +5,8 @@ A route only selects a process. The client still checks the key that the handsha
 
 import struct
 
-GATEWAY_ROUTE = b"gateway"
+# The server name of whichever server forwards for the port.
+GATEWAY_NAME = "gateway"
 RECORD_HEADER = struct.Struct(">BHH")
 MAX_HELLO_BYTES = RECORD_HEADER.size + (16 << 10)
 # The plaintext TLS alert `unrecognized_name`, and OpenSSL's text for it.
@@ -25,6 +26,9 @@ def format_key_route(public_key: bytes) -> bytes:
 def format_name_route(server_name: str) -> bytes:
     """`server_name` is validator, storage-N, aggregator or inspector."""
     return _NAME_PREFIX + server_name.encode()
+
+
+GATEWAY_ROUTE = format_name_route(GATEWAY_NAME)
 
 
 def count_missing_bytes(hello: bytes) -> int:
@@ -68,6 +72,6 @@ def parse_routes(hello: bytes, max_entry_count: int = 64) -> list[bytes]:
         if offset == len(names):
             break
         name, offset = _split_vector(names, offset, 1)
-        if name == GATEWAY_ROUTE or name.startswith((_KEY_PREFIX, _NAME_PREFIX)):
+        if name.startswith((_KEY_PREFIX, _NAME_PREFIX)):
             routes.append(name)
     return routes

@@ -14,6 +14,7 @@ from fedvault.formats.config import Identity
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.connection_groups import ConnectionGroups, get_source
 from fedvault.network.dispatch import Call, Reply, ServerConnection
+from fedvault.network.gateway import Gateway
 from fedvault.network.interrupted_bodies import InterruptedBodies
 from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
 from fedvault.network.quotas import OrganizationUsage
@@ -112,7 +113,9 @@ class Server:
         # The algorithm of the last accepted socket. A route may override the one that the listener requested.
         self.congestion_control: str | None = None
         self._resolver = resolver or Resolver(limits=limits)
+        # Set these before `start`.
         self.port_claim: PortClaim | None = None
+        self.gateway: Gateway | None = None
         self._shared_port: SharedPort | None = None
         self._listeners: list[socket.socket] = []
         self._lookup_task: asyncio.Task[None] | None = None

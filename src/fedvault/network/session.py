@@ -10,6 +10,7 @@ from fedvault.network.frames import ACKNOWLEDGE, PIECE_COUNT, PING
 from fedvault.network.incoming_body import IncomingBody
 from fedvault.network.limits import ACKNOWLEDGEMENT_DELAY, MAX_DATA_CONNECTIONS, SEGMENT_BYTES, Limits
 from fedvault.network.liveness import Liveness
+from fedvault.network.streams import Multiplexer
 from fedvault.network.tls import TlsContext
 from fedvault.network.turns import TurnQueue
 
@@ -21,6 +22,8 @@ class ControlConnection(Connection):
         super().__init__(context, limits, turns, party)
         self.liveness = Liveness(limits)
         self.sender = BodySender(self)
+        # The streams, if this connection is between a client and its gateway.
+        self.multiplexer: Multiplexer | None = None
         self.incoming_bodies: dict[int, IncomingBody] = {}
         self.data_connections: dict[int, Connection] = {}
         # In seconds, as last read. Reading it for each body would cost a system call.
@@ -60,6 +63,10 @@ class ControlConnection(Connection):
         self.liveness.start(self.check_peer)
         self.liveness.record_input()
 
+    def update_usage(self) -> None:
+        if self.multiplexer:
+            self.multiplexer.schedule_resumption()
+
     def compute_connection_count(self, body_bytes: int) -> int:
         return compute_connection_count(body_bytes, self.round_trip, self.limits, self.segment_bytes)
 
@@ -76,6 +83,8 @@ class ControlConnection(Connection):
             self.update_usage()
             return
         self.liveness.stop()
+        if self.multiplexer:
+            self.multiplexer.close("the connection to the gateway has ended")
         if self._acknowledgement_timer:
             self._acknowledgement_timer.cancel()
         self.close_data_connections()

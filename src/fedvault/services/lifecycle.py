@@ -15,13 +15,14 @@ from fedvault.home.directory import Home
 from fedvault.home.trusted_epochs import apply_trusted_epoch
 from fedvault.ledger.config_rules import list_endpoints
 from fedvault.network.pool import ConnectionPool
-from fedvault.network.routes import format_key_route, format_name_route
+from fedvault.network.routes import GATEWAY_ROUTE, format_key_route, format_name_route
 from fedvault.network.server import Server
 from fedvault.network.shared_port import PortClaim
 from fedvault.remote.ledger_client import CONFIRMATION_SECONDS, LedgerClient
 from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.tasks import ConditionWaiters, cancel_tasks
 from fedvault.services.disk_check import DiskCheck
+from fedvault.services.gateways import DEFAULT_GATEWAY_MBIT, LedgerView, create_gateway, format_gateway_rank
 from fedvault.services.owner_marker import DirectoryOwner, check_marker, write_marker
 from fedvault.services.server_usage import count_requests
 
@@ -51,6 +52,8 @@ class ServiceOptions:
     machine_index: int = 0
     # The processes of this role that share the host.
     process_count: int = 1
+    # The quota of each member that uses this server as a gateway. With 0, the server is none.
+    gateway_mbit: float = DEFAULT_GATEWAY_MBIT
 
     @property
     def directory_owner(self) -> DirectoryOwner:
@@ -79,7 +82,9 @@ class ServiceOptions:
 
     def create_port_claim(self, public_key: bytes) -> PortClaim:
         routes = [format_key_route(public_key), format_name_route(self.key_name)]
-        return PortClaim(format_port_owner(self.home.genesis, self.home.name), routes)
+        routes += [GATEWAY_ROUTE] if self.gateway_mbit else []
+        owner = format_port_owner(self.home.genesis, self.home.name)
+        return PortClaim(owner, routes, format_gateway_rank(self.key_name))
 
     def load_keys(self) -> list[SigningKey]:
         return self.home.load_signing_keys(self.key_name)
@@ -203,15 +208,19 @@ async def run_server(
     server: Server,
     identity: ServerIdentity,
     *task_functions: Callable[[], Awaitable[None]],
+    get_view: Callable[[], LedgerView],
     check_writes: Callable[[], Awaitable[None]] | None = None,
 ) -> None:
     """Listen, and run `task_functions` until the first one ends. Then cancel the others and close `server`.
 
-    `check_writes` is that of DiskCheck.
+    `get_view` returns the configs for the gateway, and `check_writes` is that of DiskCheck.
     """
     disk_check = DiskCheck(identity.options.data_directory, identity.options.directory_owner, check_writes)
     server.handler = disk_check.wrap_handler(count_requests(server))
-    server.port_claim = identity.options.create_port_claim(identity.key.public_key)
+    options, key = identity.options, identity.key
+    server.port_claim = options.create_port_claim(key.public_key)
+    if options.gateway_mbit:
+        server.gateway = create_gateway(key, options.home.name, get_view, options.gateway_mbit, server.limits)
     logger.info("using public_key=%s, address=%s", identity.key.public_key.hex(), identity.address)
     try:
         if identity.address:

@@ -1,4 +1,4 @@
-"""A server's request counts and congestion control, for the callers of GetStatus that ask for them."""
+"""A server's request counts, gateway use and congestion control, if a GetStatus asks for them."""
 
 import inspect
 from collections import Counter
@@ -18,6 +18,12 @@ def count_requests(server: Server) -> Callable[[Call], object]:
         status = await reply if inspect.isawaitable(reply) else reply
         assert isinstance(status, Status)
         request_counts = {kind.__name__: count for kind, count in counts.items() if request.reports_usage}
+        if (gateway := server.gateway) and gateway.charged_bytes:
+            usage = {
+                "gateway_stream_count": gateway.stream_count,
+                "gateway_bytes_total": gateway.charged_bytes,
+            }
+            status = replace(status, gauges={**status.gauges, **usage})
         return replace(status, request_counts=request_counts, congestion_control=server.congestion_control)
 
     def handle_call(call: Call) -> object:

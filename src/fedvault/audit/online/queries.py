@@ -67,7 +67,9 @@ def _starts_from(cluster: LiveCluster, head: Head, models: Collection[StoredMode
         return True
     if all(item.blob.header.size != definition.model_shape.length for item in models):
         return False
-    with Client(cluster.session.home.directory, task=head.state.task) as client:
+    with Client(
+        cluster.session.home.directory, task=head.state.task, gateway=cluster.session.gateway
+    ) as client:
         payload = client.run(read_model(client.session, 0), cluster.get_timeout())[-1]
         return compute_fingerprint(payload, len(payload)) in fingerprints
 

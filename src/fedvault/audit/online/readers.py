@@ -62,8 +62,8 @@ def _initialize_reader(stop_receiver: Connection) -> None:
 
 
 @cache
-def _get_worker_client(home_directory: Path, task: str, addresses: tuple[str, ...]) -> Client:
-    client = Client(home_directory, task=task)
+def _get_worker_client(home_directory: Path, task: str, gateway: str, addresses: tuple[str, ...]) -> Client:
+    client = Client(home_directory, task=task, gateway=gateway)
     client.session.ledger.validators.set_bootstrap_addresses(addresses)
     # The first touch of huge pages costs more than a short-lived worker gains (journal/97-command-times.md).
     client.session.buffers.uses_huge_pages = False
@@ -73,13 +73,14 @@ def _get_worker_client(home_directory: Path, task: str, addresses: tuple[str, ..
 def _consume_in_worker(
     home_directory: Path,
     task: str,
+    gateway: str,
     addresses: tuple[str, ...],
     get_timeout: Callable[[], float],
     retries: bool,
     consume: Callable[[PayloadKey, memoryview], T],
     key: PayloadKey,
 ) -> T:
-    client = _get_worker_client(home_directory, task, addresses)
+    client = _get_worker_client(home_directory, task, gateway, addresses)
     return consume(*client.run(read_payload(client.session, key, retries), get_timeout()))
 
 
@@ -140,6 +141,7 @@ class Readers:
             _consume_in_worker,
             self._home_directory,
             cluster.ledger.task,
+            cluster.session.gateway,
             cluster.ledger.validators.list_addresses(),
             cluster.get_timeout,
             self.retries,

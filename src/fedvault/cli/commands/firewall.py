@@ -12,7 +12,7 @@ from fedvault.cli.output import format_records, print_progress, print_result
 @click.command(epilog=format_examples("firewall --home ~/north", "firewall --home ~/north --json"))
 @client_options(10)
 def firewall(home: Path, timeout: float) -> None:
-    """List the TCP addresses to allow: outbound to every server, and inbound to your own.
+    """List the TCP addresses to allow: outbound to every server or gateway, and inbound to your own.
 
     While the validators are unreachable, the list is that of the genesis or of this home's last contact.
     """
@@ -23,8 +23,11 @@ def firewall(home: Path, timeout: float) -> None:
         head, is_current = client.run(fetch_head(client.session.ledger, timeout * 3 / 4), None)
     servers = list_servers(head.config)
     own_servers = [server for server in servers if server.member == client.home.name]
-    names: dict[tuple[str, str], list[str]] = {}
-    for direction, selected in (("outbound", servers), ("inbound", own_servers)):
+    gateways = client.session.gateways.addresses if client.session.gateways else ()
+    names = {("outbound", address): ["gateway"] for address in gateways}
+    # Servers use no gateway.
+    targets = servers if own_servers or not gateways else []
+    for direction, selected in (("outbound", targets), ("inbound", own_servers)):
         for server in selected:
             names.setdefault((direction, server.endpoint.address), []).append(server.name)
     rules = [

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 import click
 
 from fedvault.cli.client import open_client
-from fedvault.cli.options import client_options, format_examples, home_option, json_option
+from fedvault.cli.options import client_options, format_examples, gateway_option, home_option, json_option
 from fedvault.cli.output import print_result
 from fedvault.errors import UnavailableError
 
@@ -33,6 +33,7 @@ def _format_findings(findings: "list[Finding]") -> Iterator[str]:
     epilog=format_examples("monitor --home ~/north", "monitor --home ~/north --listen 127.0.0.1:8080")
 )
 @home_option
+@gateway_option
 @click.option(
     "--listen",
     metavar="HOST:PORT",

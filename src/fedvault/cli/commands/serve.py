@@ -68,6 +68,12 @@ def _serve_all(home: "Home", directory: Path, machine: int, monitor: str | None,
 @click.option("--machine", type=click.IntRange(0), help="The index of this aggregator machine. Default: 0.")
 @click.option("--monitor", metavar="HOST:PORT", help="With `all`, also run `fedvault monitor` there.")
 @click.option(
+    "--gateway-mbit",
+    type=click.IntRange(0, 10**6),
+    metavar="MBIT",
+    help="The Mbit/s that the port forwards for each member, as a gateway. 0 forwards nothing. Default: 250.",
+)
+@click.option(
     "--log-level",
     type=click.Choice(["debug", "info", "warning", "error"]),
     default="info",
@@ -82,6 +88,7 @@ def serve(
     listen: str | None,
     machine: int | None,
     monitor: str | None,
+    gateway_mbit: int | None,
     log_level: str,
 ) -> None:
     """Run servers until SIGTERM. ROLE is all, validator, aggregator, inspector or storage-N.
@@ -93,6 +100,7 @@ def serve(
     from fedvault.home.directory import Home
     from fedvault.ledger.config_rules import check_address
     from fedvault.runtime.logs import configure_logging
+    from fedvault.services.gateways import DEFAULT_GATEWAY_MBIT
     from fedvault.services.lifecycle import ServiceOptions
     from fedvault.services.serving import run_service
 
@@ -107,15 +115,22 @@ def serve(
         )
     if monitor is not None and role != "all":
         raise click.UsageError(f"--monitor is set for {role}, expected the role all")
+    gateway_mbit = DEFAULT_GATEWAY_MBIT if gateway_mbit is None else gateway_mbit
     if role == "all":
         if monitor is not None:
             check_address(monitor, "--monitor")
         configure_logging(f"{Home(home).name}-supervisor", log_level)
-        arguments = [f"--log-level={log_level}", *([f"--listen={listen}"] if listen else [])]
+        arguments = [
+            f"--log-level={log_level}",
+            f"--gateway-mbit={gateway_mbit}",
+            *([f"--listen={listen}"] if listen else []),
+        ]
         _serve_all(Home(home), data_directory, machine or 0, monitor, arguments)
         return
     key_name = "storage-0" if role == "storage" else role
-    options = ServiceOptions(Home(home), key_name, data_directory, listen, machine or 0)
+    options = ServiceOptions(
+        Home(home), key_name, data_directory, listen, machine or 0, gateway_mbit=gateway_mbit
+    )
     process = format_aggregator_process(machine) if machine else key_name
     configure_logging(f"{options.home.name}-{process}", log_level)
     run_service(options)

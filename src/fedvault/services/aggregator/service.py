@@ -204,6 +204,7 @@ async def _serve(
         identity.wait_for_replacement,
         partial(watch_workers, workers),
         aggregator.run,
+        get_view=lambda: ledger.head,
     )
 
 

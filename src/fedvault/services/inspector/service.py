@@ -239,6 +239,7 @@ async def _serve(options: ServiceOptions, ledger: LedgerClient, expander: Expand
         identity.wait_for_replacement,
         partial(watch_workers, expander.workers),
         inspector.run,
+        get_view=lambda: ledger.head,
     )
 
 

@@ -157,6 +157,7 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
                 lambda: node.replica.config,
                 data_directory=options.data_directory,
             ).run,
+            get_view=lambda: node.replica,
             check_writes=partial(_check_writes, node),
         )
     finally:

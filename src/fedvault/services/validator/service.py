@@ -207,6 +207,7 @@ class Validator:
                 ),
                 self._exchange.run,
                 self._access.run,
+                get_view=lambda: self._ledger.head,
             )
 
     def _find_identity(self, key: bytes) -> Identity | None:

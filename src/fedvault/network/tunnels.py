@@ -1,0 +1,247 @@
+"""A client's sessions through gateways, none of which it trusts (journal/2401-gateways.md).
+
+A session's TLS runs end to end in a stream, so a gateway can only delay or end it. The rules are:
+
+1. A session takes the first gateway that has not failed for its server. Once all have, each gets a new turn.
+2. A gateway fails for a server if it opens no stream, if TLS fails, or if the stream soon ends.
+3. It also fails if a handshake or an echo is late while few bodies arrive through it. That covers a stall,
+   a delay and a throttle. The server's timeout then doubles, since the server or the link may be the cause.
+4. When a handshake ends, the gateways that had failed for that server move to the end of the order.
+"""
+
+import asyncio
+import os
+import socket
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from itertools import cycle
+
+from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
+from fedvault.formats.config import Endpoint
+from fedvault.formats.encoding import encode
+from fedvault.network import frames
+from fedvault.network.client_connection import ANY_SERVER_KEY, ClientConnection, Peer, PendingCall
+from fedvault.network.limits import DEFAULT_LIMITS, Limits
+from fedvault.network.pool import ConnectionPool
+from fedvault.network.routes import GATEWAY_NAME
+from fedvault.network.sockets import close_in_forked_children, parse_address
+from fedvault.network.streams import Multiplexer, Stream, StreamTarget
+from fedvault.runtime.tasks import set_timeout_cause
+
+GATEWAY_VARIABLE = "FEDVAULT_GATEWAY"
+# TCP connections to one gateway. A single one cannot fill a link that loses packets.
+LINKS_PER_GATEWAY = 4
+MAX_TIMEOUT_FACTOR = 16
+
+
+def parse_gateways(text: str | None) -> list[str]:
+    """Return the addresses of "HOST:PORT[,...]", by default those of GATEWAY_VARIABLE. "" has none."""
+    name, text = (
+        (GATEWAY_VARIABLE, os.environ.get(GATEWAY_VARIABLE, "")) if text is None else ("gateway", text)
+    )
+    addresses = [item.strip() for item in text.split(",")] if text.strip() else []
+    for address in addresses:
+        try:
+            is_valid = parse_address(address)[1] and address.isprintable() and not set(address) & set(" /@")
+        except InvalidInputError:
+            is_valid = False
+        if not is_valid:
+            raise InvalidInputError(f"{name} has the entry {address!r}, expected HOST:PORT[,HOST:PORT...]")
+    return list(dict.fromkeys(addresses))
+
+
+class _ClientMultiplexer(Multiplexer):
+    connection: ClientConnection
+
+    def __init__(self, connection: ClientConnection) -> None:
+        super().__init__(connection)
+        self.start_time = connection.loop.time()
+        self.ready_callbacks: dict[int, Callable[[], None]] = {}
+
+    def handle_frame(self, kind: int, stream_id: int, payload: bytes, body_length: int) -> None:
+        if kind != frames.STREAM_READY:
+            super().handle_frame(kind, stream_id, payload, body_length)
+        elif callback := self.ready_callbacks.pop(stream_id, None):
+            callback()
+
+
+class _Gateway:
+    def __init__(self, address: str, create_pool: Callable[[], ConnectionPool]) -> None:
+        self.endpoint = Endpoint(address, ANY_SERVER_KEY)
+        self.pools = [create_pool() for _ in range(LINKS_PER_GATEWAY)]
+        self._next_pools = cycle(self.pools)
+        # What the sessions through this gateway have sent and verified of bodies.
+        self.body_bytes = 0
+
+    async def connect(self) -> _ClientMultiplexer:
+        link = await next(self._next_pools).open_session(self.endpoint, GATEWAY_NAME)
+        if not isinstance(link.multiplexer, _ClientMultiplexer):
+            link.multiplexer = _ClientMultiplexer(link)
+        return link.multiplexer
+
+
+@dataclass(slots=True)
+class _Route:
+    """What is known about the ways to one server."""
+
+    failed: set[_Gateway] = field(default_factory=set)
+    timeout_factor: int = 1
+
+
+class Tunnel:
+    """The stream of one session. The session owns `socket` once `open` has returned."""
+
+    socket: socket.socket
+
+    def __init__(self, owner: "Gateways", gateway: _Gateway, route: _Route, peer: Peer) -> None:
+        self._owner, self._gateway, self._route, self._peer = owner, gateway, route, peer
+        self._loop = asyncio.get_running_loop()
+        self._stream: Stream | None = None
+        self._counted_bytes = peer.body_bytes
+        self._echo: PendingCall | None = None
+        self._echo_check_count = self._echo_start_bytes = 0
+        self._has_failed = self._is_routine_end = False
+        # Without a pinned key, the gateway itself can end the handshake and answer the echoes.
+        self._is_pinned = peer.public_key != ANY_SERVER_KEY
+
+    @property
+    def timeout(self) -> float:
+        """Of opening the stream, of the handshake in it, and of an echo."""
+        limits = self._owner.limits
+        if len(self._owner.addresses) == 1:
+            return limits.handshake_timeout
+        return limits.gateway_timeout * self._route.timeout_factor
+
+    async def open(self) -> None:
+        multiplexer, peer, limits = await self._gateway.connect(), self._peer, self._owner.limits
+        stream_id, outcome = multiplexer.last_stream_id + 1, asyncio.Queue[str | None]()
+
+        def handle_ready() -> None:
+            self.socket, far_end = socket.socketpair()
+            for item in (self.socket, far_end):
+                item.setblocking(False)
+                close_in_forked_children(item)
+            stream.attach_socket(far_end)
+            outcome.put_nowait(None)
+
+        def handle_close(reason: str) -> None:
+            # A proxy's periodic reset ends every stream of a link, and a server's restart ends one.
+            since = multiplexer.start_time if multiplexer.connection.is_closed else start_time
+            self._is_routine_end = self._loop.time() - since > 2 * limits.gateway_timeout
+            multiplexer.ready_callbacks.pop(stream_id, None)
+            outcome.put_nowait(reason)
+
+        start_time, stream = self._loop.time(), multiplexer.add_stream(stream_id, handle_close)
+        self._stream, multiplexer.ready_callbacks[stream_id] = stream, handle_ready
+        target = StreamTarget(
+            peer.address, peer.public_key, peer.server_name or ("" if self._is_pinned else "validator")
+        )
+        multiplexer.connection.send_frame(frames.STREAM_OPEN, stream_id, encode(target))
+        try:
+            if (reason := await outcome.get()) is not None:
+                raise UnavailableError(str(multiplexer.connection.close_error or reason))
+        except BaseException:
+            stream.close("the client has cancelled the stream")
+            if hasattr(self, "socket"):
+                self.socket.close()
+            raise
+
+    def record_handshake(self) -> None:
+        if self._is_pinned:
+            self._owner.demote_gateways(self._route.failed - {self._gateway})
+
+    def record_failure(self, *, is_timeout: bool = False) -> None:
+        """Send the server's next session through another gateway, unless the stream's end was routine."""
+        if self._has_failed or (self._is_routine_end and not is_timeout):
+            return
+        route, self._has_failed = self._route, True
+        route.failed.add(self._gateway)
+        if len(route.failed) == len(self._owner.addresses):
+            route.failed.clear()
+        if is_timeout:
+            route.timeout_factor = min(2 * route.timeout_factor, MAX_TIMEOUT_FACTOR)
+
+    def _count_body_bytes(self) -> None:
+        self._gateway.body_bytes += self._peer.body_bytes - self._counted_bytes
+        self._counted_bytes = self._peer.body_bytes
+
+    def check_progress(self, session: ClientConnection, *, is_in_use: bool) -> None:
+        """Apply rule 3 at each `ping_interval`. It counts checks, so a pause of this process adds one."""
+        self._count_body_bytes()
+        limits = self._owner.limits
+        if self._echo is None or (self._echo.done() and self._is_pinned):
+            if (
+                is_in_use
+                and len(self._owner.addresses) > 1
+                and session.queued_bytes < limits.max_queued_bytes
+            ):
+                self._echo = session.start_call(b"", b"", None, None, frames.ECHO)
+                self._echo.add_done_callback(lambda call: call.cancelled() or call.exception())
+                self._echo_check_count, self._echo_start_bytes = 0, self._gateway.body_bytes
+            return
+        self._echo_check_count += 1
+        if (seconds := self._echo_check_count * limits.ping_interval) < self.timeout:
+            return
+        # On a full link, an echo waits behind the bodies.
+        if self._gateway.body_bytes - self._echo_start_bytes >= limits.min_gateway_byte_rate * seconds:
+            self._echo_check_count, self._echo_start_bytes = 0, self._gateway.body_bytes
+            return
+        self.end_late_session(session, "echo")
+
+    def end_late_session(self, session: ClientConnection, expected: str) -> None:
+        message = (
+            f"no {expected} within {self.timeout:g} s through the gateway {self._gateway.endpoint.address}"
+        )
+        self.record_failure(is_timeout=True)
+        set_timeout_cause(message)
+        session.close(UnavailableError(message))
+
+    def close(self) -> None:
+        """Send what the session has last written, such as a notification, if the link has room."""
+        self._count_body_bytes()
+        if self._stream:
+            self._stream.resume()
+            self._stream.close("the client has closed the connection")
+
+
+class Gateways:
+    """The only addresses to which some pools connect. `create_pool` returns a pool without gateways."""
+
+    def __init__(
+        self,
+        addresses: Sequence[str],
+        create_pool: Callable[[], ConnectionPool],
+        limits: Limits = DEFAULT_LIMITS,
+    ) -> None:
+        self.addresses, self.limits = tuple(addresses), limits
+        self._gateways = [_Gateway(address, create_pool) for address in addresses]
+        self._routes: dict[tuple[str, bytes], _Route] = {}
+
+    def demote_gateways(self, gateways: set[_Gateway]) -> None:
+        self._gateways.sort(key=gateways.__contains__)
+
+    async def open_tunnel(self, peer: Peer) -> Tunnel:
+        """Raise OSError if no gateway opens a stream to `peer`. No error of a gateway is final."""
+        route = self._routes[peer.address, peer.public_key] = self._routes.pop(
+            (peer.address, peer.public_key), _Route()
+        )
+        if len(self._routes) > self.limits.max_endpoints:
+            del self._routes[next(iter(self._routes))]
+        causes = []
+        for gateway in sorted(self._gateways, key=route.failed.__contains__):
+            tunnel = Tunnel(self, gateway, route, peer)
+            try:
+                async with asyncio.timeout(timeout := tunnel.timeout):
+                    await tunnel.open()
+                return tunnel
+            except TimeoutError:
+                causes.append(f"gateway {gateway.endpoint.address}: no stream within {timeout:g} s")
+                tunnel.record_failure(is_timeout=True)
+            except FedvaultError as error:
+                causes.append(f"gateway {gateway.endpoint.address}: {error}")
+                tunnel.record_failure()
+        set_timeout_cause(message := "; ".join(causes))
+        raise OSError(message)
+
+    async def close(self) -> None:
+        await asyncio.gather(*(pool.close() for gateway in self._gateways for pool in gateway.pools))
