@@ -10,6 +10,8 @@ from typing import Self
 from fedvault.client.progress import wait_with_progress
 from fedvault.client.session import Session
 from fedvault.errors import FedvaultError
+from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
+from fedvault.formats.config import Config
 from fedvault.formats.statements import Manifest, StoredModel
 from fedvault.ledger.heads import Head
 from fedvault.remote.new_models import download_model, fetch_model_table
@@ -48,6 +50,12 @@ class EarlyDownload:
         cipher.verify_fingerprint(table.hashes, model.fingerprint)
         return cipher, table
 
+    async def _fetch_cipher(self, round_config: Config) -> BlobCipher:
+        session, round_id = self._session, self._session.ledger.get_round_id(self._round_number)
+        header = BlobHeader(round_id, MODEL_MEMBER, session.definition.model_shape, round_config.storage.code)
+        generation = round_config.get_group_key("models").generation
+        return await session.keyring.wait_for_model_cipher(session.ledger, header, generation)
+
     async def _download_model(self, head: Head, parent: memoryview | None) -> memoryview:
         session, state, name = self._session, head.state, self._session.home.name
         routes = ModelRoutes(session.genesis, head.config, state.absent_aggregators, state.overdue_count)
@@ -65,9 +73,8 @@ class EarlyDownload:
             session.definition, round_id, delta_bits, parent, session.buffers, self._draft
         )
         is_computed = state.round.number > self._round_number
-        return await download.run(
-            session.downloads, routes, name, partial(self._fetch_table, head), is_computed=is_computed
-        )
+        fetches = partial(self._fetch_table, head), partial(self._fetch_cipher, head.round_config)
+        return await download.run(session.downloads, routes, name, *fetches, is_computed=is_computed)
 
     async def _load_parent(self) -> memoryview | None:
         """Return the parent of a masked round if the home has it. This runs while the round is open."""

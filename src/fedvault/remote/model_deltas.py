@@ -8,7 +8,7 @@ from itertools import starmap
 
 import numpy as np
 
-from fedvault.errors import FedvaultError
+from fedvault.errors import FedvaultError, IntegrityError
 from fedvault.formats.config import Endpoint
 from fedvault.formats.definitions import Definition
 from fedvault.formats.masking import DeltaBits
@@ -20,8 +20,10 @@ from fedvault.remote.payload_drafts import PayloadDraft
 from fedvault.remote.transfers import Transfers, compute_transfer_timeout
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.spools import open_spool
-from fedvault.runtime.tasks import gather_all, start_tasks, wait_for_first
+from fedvault.runtime.tasks import gather_all, run_without_stage, start_tasks, wait_for_first
 from fedvault.shards.cipher import BlobCipher, count_encrypted_delta_bytes
+from fedvault.shards.errors import create_invalid_blob_error
+from fedvault.shards.fingerprints import hash_slice
 from fedvault.shards.hashes import VerifiedTable
 from fedvault.transfers.model_routes import ModelRoutes
 
@@ -75,11 +77,14 @@ class DeltaDownload:
         self._shape, self._delta_bits = definition.model_shape, delta_bits
         self._round_id, self._parent, self._buffers = round_id, open_spool(parent), buffers
         self._draft, self._has_table = draft or PayloadDraft(len(parent), buffers), asyncio.Event()
-        self._cipher: BlobCipher
+        self._cipher: BlobCipher | None = None
         self._table: VerifiedTable
+        # The hashes of the slices that were computed before the table arrived.
+        self._unverified_hashes: dict[int, bytes] = {}
 
-    def _accept_delta(self, index: int, body: memoryview) -> None:
-        offsets, delta = self._shape.locate_slice(index), self._cipher.decrypt_delta(index, body)
+    def _apply_delta(self, cipher: BlobCipher, index: int, body: memoryview) -> bytes:
+        """Fill the draft's outputs of the slice, and return their hash."""
+        offsets, delta = self._shape.locate_slice(index), cipher.decrypt_delta(index, body)
         parent_parts = [self._parent.read_range(item.start, item.stop) for item in offsets]
         parts = self._draft.get_outputs(index, offsets)
         apply_delta(
@@ -87,7 +92,19 @@ class DeltaDownload:
         )
         # All models of a task have one header.
         parts[1][:] = parent_parts[1]
-        self._cipher.verify_slice(self._table.hashes, index, parts)
+        return hash_slice(parts)
+
+    def _prepare_delta(self, index: int, body: memoryview) -> None:
+        if self._cipher:
+            with suppress(IntegrityError):
+                self._unverified_hashes[index] = self._apply_delta(self._cipher, index, body)
+
+    def _accept_delta(self, index: int, body: memoryview) -> None:
+        cipher = self._cipher
+        assert cipher, "it arrives with the table"
+        slice_hash = self._unverified_hashes.pop(index, None) or self._apply_delta(cipher, index, body)
+        if slice_hash != cipher.open_hash(self._table.hashes, index):
+            raise create_invalid_blob_error(cipher.header)
         self._draft.keep_slice(index)
 
     async def run(
@@ -96,13 +113,20 @@ class DeltaDownload:
         routes: ModelRoutes,
         receiver: str,
         fetch_table: Callable[[], Awaitable[tuple[BlobCipher, VerifiedTable]]],
+        fetch_cipher: Callable[[], Awaitable[BlobCipher]],
         *,
         is_computed: bool,
     ) -> memoryview:
         """Return the payload whose slice hashes the table of `fetch_table` has; raise FedvaultError.
 
-        The deltas arrive while the aggregators exchange and sign that table.
+        The deltas arrive while the aggregators exchange and sign that table. With the expected cipher from
+        `fetch_cipher`, they are also applied and hashed during that time (journal/2381).
         """
+
+        async def receive_cipher() -> None:
+            with suppress(FedvaultError):
+                cipher = await fetch_cipher()
+                self._cipher = self._cipher or cipher
 
         async def receive_table() -> None:
             self._cipher, self._table = await fetch_table()
@@ -117,6 +141,7 @@ class DeltaDownload:
             self._accept_delta,
             self._has_table,
             kept_slices=self._draft.verified_slices,
+            prepare=self._prepare_delta,
         )
         fetch = fetch_slices if is_computed else partial(fetch_deltas_when_computed, self._round_id)
 
@@ -126,5 +151,6 @@ class DeltaDownload:
                 await self._has_table.wait()
             await fetch(transfers, routes, receiver, reads, self._buffers)
 
-        await gather_all([receive_table(), fetch_missing_deltas()])
+        async with start_tasks(run_without_stage(receive_cipher())):
+            await gather_all([receive_table(), fetch_missing_deltas()])
         return self._draft.get_payload()

@@ -145,7 +145,8 @@ class SliceReads(NamedTuple):
     """How to read the slices of a model in one form: whole, or as deltas.
 
     `accept(index, body)` verifies a body and writes its slice, or raises IntegrityError. It needs the hash
-    table, and so is called only once `has_table` is set. The `kept_slices` are not read.
+    table, and so is called only once `has_table` is set. A body that arrives earlier goes to `prepare` first,
+    and to `accept` before any other body of its slice. The `kept_slices` are not read.
     """
 
     create_request: Callable[[int], ReadModelSlice]
@@ -154,6 +155,7 @@ class SliceReads(NamedTuple):
     has_table: asyncio.Event
     is_lagging: Callable[[Endpoint], bool] = lambda _: False
     kept_slices: Collection[int] = ()
+    prepare: Callable[[int, memoryview], None] = lambda index, body: None
 
 
 async def fetch_slices(
@@ -220,6 +222,7 @@ async def fetch_slices(
             )
             if early := await transfers.fetch_one(job, partial(read_slice, index)):
                 source, body = early
+                reads.prepare(index, body[: reads.body_bytes[index]])
                 await reads.has_table.wait()
                 try:
                     accept_body(index, source, body)

@@ -10,6 +10,8 @@ from fedvault.adapters.payload import PayloadLayout
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Code
 from fedvault.formats.spec import AdapterSpec, TensorSpec
+from fedvault.masking.deltas import apply_delta
+from fedvault.remote import model_deltas
 from fedvault.remote.model_deltas import DeltaDownload
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.buffers import BufferPool
@@ -27,7 +29,9 @@ SLICE_ELEMENTS, SLICE_COUNT, ELEMENT_COUNT = 32768, 10, 10 * 32768 - 1000
 STEP, REPLY_SECONDS, SLOW_SECONDS = 2.0**-10, 0.05, 3.0
 
 
-def run_download(computed_seconds, table_seconds, liar_indexes=(), slow_indexes=(), dead_indexes=()):
+def run_download(
+    computed_seconds, table_seconds, liar_indexes=(), slow_indexes=(), dead_indexes=(), expected_key=bytes(32)
+):
     """Return the seconds, and the time and the member's index of each request that is no probe.
 
     Liars send another model's delta. Slow machines compute for SLOW_SECONDS more.
@@ -61,10 +65,13 @@ def run_download(computed_seconds, table_seconds, liar_indexes=(), slow_indexes=
         await asyncio.sleep(table_seconds)
         return cipher, table
 
+    async def fetch_cipher():
+        return BlobCipher(consortium_id, header, expected_key)
+
     download = DeltaDownload(genesis.get_definition(genesis.config), 1, 16, parent, BufferPool(0))
     transfers, routes = Transfers(Pool(), read_clock=read_loop_time), ModelRoutes(genesis, genesis.config, ())
     payload, seconds = run_in_virtual_time(
-        download.run(transfers, routes, "member-00", fetch_table, is_computed=False)
+        download.run(transfers, routes, "member-00", fetch_table, fetch_cipher, is_computed=False)
     )
     assert payload == expected
     return seconds, reads
@@ -75,6 +82,21 @@ def test_deltas_arrive_before_the_table_and_no_wait_causes_a_duplicate(computed_
     table_seconds = computed_seconds + 5
     seconds, reads = run_download(computed_seconds, table_seconds)
     assert (seconds, len(reads)) == (pytest.approx(table_seconds), SLICE_COUNT)
+
+
+@pytest.mark.parametrize(("expected_key", "is_early"), [(bytes(32), True), (bytes(range(32)), False)])
+def test_deltas_are_applied_once_and_with_the_expected_key_before_the_table(
+    expected_key, is_early, monkeypatch
+):
+    times = []
+
+    def record_time(*arguments):
+        times.append(read_loop_time())
+        apply_delta(*arguments)
+
+    monkeypatch.setattr(model_deltas, "apply_delta", record_time)
+    assert len(run_download(0, 5, expected_key=expected_key)[1]) == SLICE_COUNT
+    assert [time < 5 for time in times] == [is_early] * SLICE_COUNT
 
 
 def test_reads_avoid_the_machines_that_still_compute():
