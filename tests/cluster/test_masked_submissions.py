@@ -1,6 +1,7 @@
 """What a client sends in a masked round, and who can open it."""
 
 import asyncio
+from contextlib import nullcontext
 from unittest import mock
 
 import numpy as np
@@ -15,6 +16,7 @@ from fedvault.client.masked_updates import PinnedRound
 from fedvault.home.signing_log import read_reservation
 from fedvault.masking.seeds import list_masks, negate_masks
 from fedvault.masking.streams import add_masks
+from fedvault.remote.inspectors import collect_approvals
 from fedvault.remote.shard_writer import Upload
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
@@ -331,6 +333,35 @@ def test_stale_head_starts_no_plaintext_upload_once_the_task_is_masked(cluster):
     ):
         assert client.submit_update(update, parent=parent, timeout=TIMEOUT).round_number == 2
     assert [path.suffix for path in cluster.get_home(MEMBER).glob("training/*/uploads/*")] == [".masked"]
+
+
+@pytest.mark.parametrize("max_round", [None, 1])
+def test_stale_head_sends_no_seeds_to_the_inspectors_of_an_ended_round(cluster, max_round):
+    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
+    parent, ledger = cluster.get_client().get_model(), client.session.ledger
+    stale_heads, wait_for_head = [client.run(ledger.read_barrier(), TIMEOUT)], ledger.wait_for_head
+    execute_proposal(cluster, "--rollback", 0)
+
+    async def ask_lagging_validator_first(*arguments, **options):
+        return stale_heads.pop() if stale_heads else await wait_for_head(*arguments, **options)
+
+    async def wait_for_projection(upload, config):
+        """The nodes' refusals would otherwise end the attempt first."""
+        await asyncio.sleep(1)
+        return await complete_upload(upload, config)
+
+    complete_upload = Upload.complete
+    with (
+        mock.patch.object(ledger, "wait_for_head", ask_lagging_validator_first),
+        mock.patch.object(Upload, "complete", wait_for_projection),
+        mock.patch("fedvault.remote.inspectors.collect_approvals", wraps=collect_approvals) as collect,
+        pytest.raises(RefusedError, match="round 1 is closed") if max_round else nullcontext(),
+    ):
+        client.submit_update(update, parent=parent, max_round=max_round, timeout=TIMEOUT)
+    assert not stale_heads
+    assert [call.args[3].statement.round_number for call in collect.call_args_list] == (
+        [] if max_round else [2]
+    )
 
 
 def test_multiple_of_a_decided_change_is_refused(cluster):

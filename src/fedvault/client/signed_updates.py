@@ -8,6 +8,7 @@ from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client.encoded_updates import EncodedUpdate
 from fedvault.client.session import Session
 from fedvault.client.signing_keys import load_submit_key
+from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import Receipt, list_holders
 from fedvault.formats.blocks import RecordProof
@@ -15,13 +16,14 @@ from fedvault.formats.config import StorageNode
 from fedvault.formats.encoding import encode
 from fedvault.formats.round_records import MaskedUpdateRecord, UpdateRecord
 from fedvault.formats.statements import MemberSignature, SignedStatement, Statement, sign_statement
+from fedvault.ledger.authorization import check_round_open
 from fedvault.ledger.heads import Head
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.certification import certify_blob, check_authorization
 from fedvault.remote.shard_uploads import upload_shard
 from fedvault.remote.shard_writer import Upload
 from fedvault.runtime.spools import MemorySpool
-from fedvault.runtime.tasks import set_timeout_cause
+from fedvault.runtime.tasks import run_without_stage, set_timeout_cause, start_tasks
 
 
 async def send_shard(
@@ -103,13 +105,23 @@ class SignedUpdate:
         if self.is_stored:
             set_timeout_cause(cause)
 
+    async def _confirm_round(self) -> None:
+        """One validator's head may show an ended round, whose inspectors governance has removed since."""
+        head, statement = await self._session.ledger.read_barrier(), self.encoded.statement
+        check_round_open(head.state.round, statement.round_number)
+        assert statement.masking is not None
+        if not head.state.masked_round or head.state.masked_round.context != statement.masking.context:
+            raise RefusedError(f"round {statement.round_id} has been replaced by a recovery", "round_closed")
+
     async def collect_approvals(self) -> None:
         """Return once a majority of the inspectors has approved the update, if it is masked."""
         if (masker := self.encoded.masker) and not self._approvals:
             from fedvault.remote.inspectors import collect_approvals
 
             session = self._session
-            signed = sign_statement(self._key, session.genesis.consortium_id, await self.complete_statement())
+            async with start_tasks(self.complete_statement()) as (projection,):
+                await run_without_stage(self._confirm_round())
+                signed = sign_statement(self._key, session.genesis.consortium_id, await projection)
             self._approvals = await collect_approvals(
                 session.pool,
                 session.ledger,
