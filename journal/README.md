@@ -41,6 +41,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2190 What colluders and inspectors learn](2190-what-colluders-and-inspectors-learn.md) | A masked task's exposure rule subtracts g members, and a masked model has at least 2,240 values. | Holds |
 | [2210 A second reading of the tests](2210-second-reading-of-the-tests.md) | A verdict for each deleted or changed test, with nine findings, and the lines of code that the simplifications removed. | Holds |
 | [2220 Records by digest](2220-records-by-digest.md) | Resent records stalled the ledger on slow links. Proposals and repeated forwards now carry digests. | Holds |
+| [2221 Masked rounds on separate machines, by change](2221-masked-rounds-on-separate-machines.md) | Stock and jumbo hosts, failures, and members as inspectors. | Holds |
+| [2222 A third test of the privacy](2222-a-third-privacy-test.md) | A recovery repeated pair seeds, and few changed values were readable. A sum of 16-bit updates can be separated. | Holds |
 | [2380 A model delta of 8 bits](2380-a-model-delta-of-8-bits.md) | 8 bits round to nearest and cost no loss. They are a setting, because a model then differs from FedAvg by 0.6% of its change. | Holds |
 
 ## Ledger

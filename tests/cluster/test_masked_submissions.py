@@ -418,3 +418,22 @@ def test_shards_are_stored_before_the_projection_and_certified_only_with_it(clus
             assert restarted.finish_update(restarted.get_model(), timeout=TIMEOUT).round_number == 1
     assert uploads[0].blob == uploads[-1].blob
     assert len(cluster.run_round(cluster.members[1:]).manifest.inputs) == len(cluster.members)
+
+
+def test_update_with_so_few_changes_that_an_inspector_could_solve_it_is_refused(cluster):
+    client = cluster.get_client(MEMBER)
+    parent = client.get_model()
+
+    def submit_changes(count):
+        values = flatten_tensors(parent.tensors)
+        values[-count:] += np.random.default_rng(count).uniform(1e-3, 2e-3, count)
+        names = sorted(parent.tensors)
+        parts = np.split(values.astype(np.float32), np.cumsum([parent.tensors[name].size for name in names]))
+        tensors = {
+            name: part.reshape(parent.tensors[name].shape) for name, part in zip(names, parts, strict=False)
+        }
+        return client.submit_update(tensors, parent=parent, timeout=TIMEOUT)
+
+    with pytest.raises(InvalidInputError, match="changes 1023 values of its parent"):
+        submit_changes(1023)
+    assert submit_changes(1024).round_number == 1

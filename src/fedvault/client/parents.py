@@ -13,6 +13,7 @@ from fedvault.client.session import Session
 from fedvault.client.tasks import describe_task_selection
 from fedvault.client.updates import NewUpdate, convert_fingerprints
 from fedvault.errors import InvalidInputError, RefusedError
+from fedvault.formats.masking import MIN_CHANGED_ELEMENT_COUNT, PROJECTION_WORDS
 from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.requests import FingerprintQuery, ModelRoundsQuery, RoundQuery
 from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
@@ -200,6 +201,27 @@ async def check_range(session: Session, round_state: RoundState, update: NewUpda
     if await asyncio.to_thread(_find_magnitude, elements) + parent_magnitude >= DELTA_LIMIT:
         parent = await read_parent_payload(session, round_state, update)
         await asyncio.to_thread(_check_differences, elements, view_elements(spec, parent, "float32"))
+
+
+def _count_changes(elements: "PayloadElements", parent: "PayloadElements", max_count: int) -> int:
+    count = 0
+    for block, parent_block in zip(elements.iterate_blocks(), parent.iterate_blocks(), strict=True):
+        if (count := count + int((block != parent_block).sum())) >= max_count:
+            break
+    return count
+
+
+async def check_change_count(session: Session, round_state: RoundState, update: NewUpdate) -> None:
+    """Raise InvalidInputError if an inspector could solve the masked `update` from its projection."""
+    spec, parent = session.definition.spec, await read_parent_payload(session, round_state, update)
+    elements = view_elements(spec, update.payload), view_elements(spec, parent, "float32")
+    count = await asyncio.to_thread(_count_changes, *elements, MIN_CHANGED_ELEMENT_COUNT)
+    if count < MIN_CHANGED_ELEMENT_COUNT:
+        raise InvalidInputError(
+            f"the update changes {count} values of its parent, expected {MIN_CHANGED_ELEMENT_COUNT} or more: "
+            f"an inspector sees {PROJECTION_WORDS} sums of a masked update, which would reveal so few. Train "
+            'more parameters, or use a task with privacy = "plaintext"'
+        )
 
 
 async def check_named_parents(session: Session, head: Head, update: NewUpdate) -> None:

@@ -18,6 +18,7 @@ from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.masked_updates import PinnedRound
 from fedvault.client.near_copies import NearCopyCheck
 from fedvault.client.parents import (
+    check_change_count,
     check_named_parents,
     check_range,
     check_reserved_parent,
@@ -249,8 +250,8 @@ class Submission:
         else:
             await check_trained(session, head, update)
             await check_named_parents(session, head, update)
-            if head.state.masked_round is None:
-                await check_range(session, head.state.round, update)
+            check_values = check_change_count if head.state.masked_round else check_range
+            await check_values(session, head.state.round, update)
         await near_copies.check_before_upload()
         assert head.state.round.parent is not None
         header = OutboxHeader(

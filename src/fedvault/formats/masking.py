@@ -14,6 +14,8 @@ PROJECTION_WORDS = 256
 PROJECTION_BYTES = 4 * PROJECTION_WORDS
 # An inspector learns the share PROJECTION_WORDS / d of the energy of an update with d values: here 11%.
 MIN_MASKED_ELEMENT_COUNT = 2240
+# The same holds for the values that an update changes, if the inspector knows which: here 25%.
+MIN_CHANGED_ELEMENT_COUNT = 1024
 MIN_NORM, MAX_NORM = 2.0**-64, 2.0**64
 MAX_GROWTH = 4.0
 # A correct update fails an attempt with a probability below 0.07.
