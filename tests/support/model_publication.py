@@ -1,19 +1,16 @@
 """The publisher of an attested model, with storage nodes that are functions."""
 
 import asyncio
-from contextlib import suppress
+import math
 from types import SimpleNamespace
 
-from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
-from fedvault.formats.governance import SetLinkRate
+from fedvault.formats.requests import GetStatus
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import ConditionWaiters
 from fedvault.services.aggregator.publication import ModelPublisher
-from fedvault.shards.geometry import Geometry
 from tests.support.coordinated_round import Round
-from tests.support.governance import commit_changes
 from tests.support.pools import UnmeasuredPool
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
@@ -43,7 +40,7 @@ class Publication(Round, UnmeasuredPool):
     async def submit_record(self, record):
         return self.consortium.commit(self.ledger, record)
 
-    async def call(self, endpoint, request, reply_type, timeout):
+    async def call(self, endpoint, request, reply_type, timeout, **options):
         await asyncio.sleep(0.01)
         if self.refusal:
             raise self.refusal
@@ -61,29 +58,24 @@ class Publication(Round, UnmeasuredPool):
         run_in_virtual_time(self.create_publisher().certify_model(self.table))
 
 
-def list_pull_requests(slow_member_count, get_pull_seconds):
-    """Certify a model after `slow_member_count` of 5 aggregators have declared 1 Mbit/s.
+def list_pull_requests(pull_seconds, progress_seconds=math.inf):
+    """Certify a model, and return the time and the shard index of each request for a pull.
 
-    Return each request's shard index and timeout. `get_pull_seconds` gets the size of all shards in Mbit.
-    Shard 0 takes a tenth of that time, which makes the others late.
+    The first pull of shard i takes `pull_seconds[i]`, and a later one 1 s. The holders report new bytes until
+    `progress_seconds`.
     """
     current, requests = Publication(slice_count=200), []
-    current.uploads = Transfers(current, read_clock=read_loop_time)
-    if names := current.head.config.aggregators[:slow_member_count]:
-        commit_changes(current.consortium, current.ledger, *(SetLinkRate(name, 1) for name in names))
-        current.coordinators[current.machine].set_head(current.head)
-    header, call_node = current.table.attested.manifest.model.blob.header, current.call
-    pull_seconds = get_pull_seconds(header.code.shard_count * Geometry(header).shard_bytes * 8 / 10**6)
+    current.uploads, call_node = Transfers(current, read_clock=read_loop_time), current.call
 
-    async def pull_slowly(endpoint, request, reply_type, timeout):
-        requests.append((request.shard_index, timeout))
-        seconds = pull_seconds if request.shard_index else pull_seconds / 10
-        await asyncio.sleep(min(seconds, timeout))
-        if timeout < seconds:
-            raise UnavailableError("no reply", "timeout")
+    async def pull_slowly(endpoint, request, reply_type, timeout, **options):
+        if isinstance(request, GetStatus):
+            return SimpleNamespace(gauges={"received_bytes_total": min(read_loop_time(), progress_seconds)})
+        is_first = all(index != request.shard_index for _, index in requests)
+        requests.append((read_loop_time(), request.shard_index))
+        async with asyncio.timeout(timeout):
+            await asyncio.sleep(pull_seconds[request.shard_index] if is_first else 1)
         return await call_node(endpoint, request, reply_type, timeout)
 
     current.call = pull_slowly
-    with suppress(UnavailableError):
-        current.certify_model()
+    current.certify_model()
     return requests

@@ -74,7 +74,7 @@ class Upload:
     If the nodes pull their shards from elsewhere, `uses_own_link` is False, and all are asked at once.
     The default holders are then asked first, because they have begun to read. One that has failed or was
     slow is hedged at once.
-    A transfer is hedged `wait_seconds` later than otherwise.
+    A transfer is not hedged while its source `is_excused`.
 
     A node's refusal proves nothing, so it only starts `check_refusal` beside the transfers. That ends the
     upload by raising the ledger's reason, if there is one.
@@ -92,7 +92,7 @@ class Upload:
     check_refusal: Callable[[], Awaitable[object]] | None = None
     read_head: Callable[[], Awaitable[Head | None]] | None = None
     renew: Callable[[StorageNode, int], Awaitable[Receipt]] | None = None
-    wait_seconds: float = 0.0
+    is_excused: Callable[[Source], bool] = lambda _: False
     receipts: dict[int, Receipt] = field(default_factory=dict)
     # By shard index: the nodes whose receipts were discarded since the last call of `complete`.
     _former_holders: dict[int, int] = field(default_factory=dict)
@@ -336,7 +336,7 @@ class Upload:
             size,
             list_sources,
             uses_link=self.uses_own_link,
-            wait_seconds=self.wait_seconds,
+            is_excused=self.is_excused,
             slack_round_trips=SLOW_START_ROUND_TRIPS,
             is_withdrawn=lambda source: early_readers.get(_get_node_id(source), False),
         )

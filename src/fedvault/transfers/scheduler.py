@@ -56,8 +56,9 @@ class Job:
     has been tried, unless it `expects_sources`. A lower class goes first, then a lower priority, and then an
     older job. A job with a `byte_count` of 0 is not limited by the link, and its transfers are late after
     `hedge_seconds`. Without `uses_link`, the peer moves the bytes over other links. A transfer is late
-    `wait_seconds` later than otherwise, but at once if its source `is_withdrawn`. `admit(source)` is asked
-    last before a transfer starts, and returns 0 or the seconds after which to ask again.
+    `wait_seconds` later than otherwise, at once if its source `is_withdrawn`, and else not while that
+    `is_excused`. `admit(source)` is asked last before a transfer starts, and returns 0 or the seconds after
+    which to ask again.
     """
 
     required_count: int
@@ -72,6 +73,7 @@ class Job:
     slack_round_trips: int = 0
     get_traffic_class: Callable[[], TrafficClass] = lambda: TrafficClass.OWN
     is_withdrawn: Callable[[Source], bool] = lambda _: False
+    is_excused: Callable[[Source], bool] = lambda _: False
     admit: Callable[[Source], float] = lambda _: 0.0
     tried: set[Source] = field(default_factory=set)
     running: dict[Source, Transfer] = field(default_factory=dict)
@@ -262,7 +264,7 @@ class Scheduler:
         return [
             (job, transfer)
             for job, source, transfer in running
-            if job.is_withdrawn(source) or is_late(job, transfer)
+            if job.is_withdrawn(source) or (is_late(job, transfer) and not job.is_excused(source))
         ]
 
     def _update_transfers(self, now: float) -> None:

@@ -63,15 +63,16 @@ def test_refusal_ends_the_upload_once_an_attester_has_replaced_its_key():
         current.certify_model()
 
 
-def test_each_shard_is_requested_once_while_the_declared_links_send_it():
-    """The 3 active aggregators send half of their declared rate."""
-    requests = list_pull_requests(5, lambda mbit: mbit / 1.5)
-    assert sorted(shard_index for shard_index, _ in requests) == [0, 1, 2]
+def test_each_model_shard_is_requested_once_on_undeclared_slow_links():
+    """The aggregators send 0.5 Mbit/s each. Shard 0 is early, and the others outlast a transfer's timeout."""
+    assert sorted(index for _, index in list_pull_requests([21, 210, 210])) == [0, 1, 2]
 
 
-def test_declarations_below_the_aggregator_threshold_extend_no_request():
-    requests = list_pull_requests(2, lambda _: 10)
-    assert len(requests) > 3, "no request was hedged"
-    assert {timeout for _, timeout in requests} == {
-        timeout for _, timeout in list_pull_requests(0, lambda _: 10)
-    }
+def test_holder_that_only_claims_progress_is_replaced_once_most_have_finished():
+    time, index = list_pull_requests([3, 3, 10**4])[3]
+    assert index == 2 and 3 < time < 5
+
+
+def test_holders_that_receive_nothing_are_replaced_although_most_are_unfinished():
+    requests = list_pull_requests([1, 10**4, 10**4], progress_seconds=5)
+    assert {index for time, index in requests if 5 < time < 20} == {1, 2}

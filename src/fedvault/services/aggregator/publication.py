@@ -9,7 +9,7 @@ from functools import partial
 from fedvault.coordination.coordinator import Coordinator
 from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, list_holders
-from fedvault.formats.config import Config, StorageNode
+from fedvault.formats.config import StorageNode
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import ExpectModel, ModelTable, PullModelShard
 from fedvault.formats.round_records import MaskedModelRecord, ModelRecord
@@ -20,40 +20,29 @@ from fedvault.remote.certification import certify_blob
 from fedvault.remote.holder_probes import watch_holders
 from fedvault.remote.shard_writer import Upload
 from fedvault.remote.stored_shards import confirm_shards
-from fedvault.remote.transfers import Transfers, compute_transfer_timeout
+from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import ConditionWaiters
 from fedvault.services.aggregator.context import AggregatorContext
-from fedvault.shards.geometry import Geometry
+from fedvault.services.aggregator.pull_progress import PullProgress
 from fedvault.transfers.model_routes import ModelRoutes
 from fedvault.transfers.scheduler import UPLOAD
 
 APPROVAL_TIMEOUT_SECONDS = 5.0
 CONFIRMATION_RETRY_SECONDS = 1.0
-# On a full link, a holder also reads its shard by chunk, and TCP divides the link unevenly.
-PULL_DURATION_FACTOR = 4
-
-
-def _compute_slow_link_seconds(config: Config, blob: Blob) -> float:
-    """Return how much longer than a transfer's timeout the pulls may take on the declared links, or 0.
-
-    One of any `aggregator_threshold` members is correct, so false declarations cannot increase the result.
-    """
-    rates = sorted(config.link_rates[name] for name in config.active_aggregators)
-    if len(rates) < (threshold := config.aggregator_threshold):
-        return 0.0
-    shard_bytes = Geometry(blob.header).shard_bytes
-    seconds = blob.header.code.shard_count * shard_bytes * 8 / (threshold * rates[threshold - 1] * 10**6)
-    return max(0.0, PULL_DURATION_FACTOR * seconds - compute_transfer_timeout(shard_bytes))
 
 
 async def _request_pull(
-    context: AggregatorContext, table: ModelTable, blob: Blob, node: StorageNode, shard_index: int
+    context: AggregatorContext,
+    table: ModelTable,
+    blob: Blob,
+    pulls: PullProgress,
+    node: StorageNode,
+    shard_index: int,
 ) -> Receipt:
     permit = context.sign(Tag.SHARD_PERMIT, (blob.header.round_id, shard_index, node.endpoint.public_key))
     request = PullModelShard(table, shard_index, MemberSignature(context.home.name, permit))
-    timeout = compute_transfer_timeout(Geometry(blob.header).shard_bytes)
-    timeout += _compute_slow_link_seconds(context.ledger.head.config, blob)
-    return await context.pool.call(node.endpoint, request, Receipt, timeout=timeout)
+    pull = context.pool.call(node.endpoint, request, Receipt, timeout=pulls.timeout, is_idempotent=True)
+    return await pulls.watch_pull(node.endpoint, shard_index, pull)
 
 
 async def confirm_model(context: AggregatorContext, table: ModelTable) -> None:
@@ -64,7 +53,7 @@ async def confirm_model(context: AggregatorContext, table: ModelTable) -> None:
     while True:
         with suppress(FedvaultError):
             holders = (await ledger.find_record(manifest.round_number, MODEL_MEMBER)).holders
-            request_pull = partial(_request_pull, context, table, blob)
+            request_pull = partial(_request_pull, context, table, blob, PullProgress(context.pool, blob))
             count = await confirm_shards(context.pool, ledger.head.config, blob, holders, request_pull)
             if count >= blob.header.code.data_shards:
                 return
@@ -99,7 +88,7 @@ class ModelPublisher:
 
     def _create_upload(self, table: ModelTable, blob: Blob, transfers: Transfers) -> Upload:
         context, storage = self.context, self.coordinator.view.round_config.storage
-        genesis = context.home.genesis
+        genesis, pulls = context.home.genesis, PullProgress(context.pool, blob)
 
         async def check_attestations() -> None:
             """Every node refuses the table once an attester has replaced its key. A retry has a new one."""
@@ -113,11 +102,11 @@ class ModelPublisher:
             blob,
             storage,
             transfers,
-            partial(_request_pull, context, table, blob),
+            partial(_request_pull, context, table, blob, pulls),
             uses_own_link=False,
             check_refusal=check_attestations,
             read_head=context.ledger.find_confirmed_head,
-            wait_seconds=_compute_slow_link_seconds(context.ledger.head.config, blob),
+            is_excused=pulls.is_excused,
         )
 
     def _approve_holders(self, holders: Sequence[int]) -> None:

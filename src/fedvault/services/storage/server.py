@@ -234,6 +234,7 @@ class StorageServer:
             "damaged_shard_count": node.database.count_damaged(),
             "used_bytes": used_bytes,
             "free_bytes": free_bytes,
+            "received_bytes_total": node.pool.count_received_bytes(),
             "cache_bytes": node.cache.byte_count,
             "repair_bytes_per_second": self._repairer.jobs.get_rate(),
             **{f"{name}_total": count for name, count in node.counters.items()},

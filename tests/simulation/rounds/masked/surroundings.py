@@ -42,7 +42,7 @@ class MemoryPool(UnmeasuredPool):
         await self._simulation.wait_for_delivery()
         return reply if isinstance(reply, Reply) else Reply(reply, b"")
 
-    async def call(self, endpoint, request, reply_type, *, into=None, timeout=60.0, min_byte_rate=None):
+    async def call(self, endpoint, request, reply_type, *, into=None, timeout=60.0, **options):
         reply = await run_with_timeout(self._call_server(endpoint, request), timeout)
         if reply.on_sent:
             reply.on_sent()
