@@ -20,7 +20,7 @@ import numpy as np
 
 from tests.cluster.harness import run_cluster, wait_until, write_small_layout
 from tests.support.resetting_relay import ResettingRelay
-from tests.support.storage import get_storage_status, list_shard_files, set_node_states
+from tests.support.storage import get_owner, get_storage_status, list_shard_files, set_node_states
 
 
 def read_peak_megabytes(process_id):
@@ -86,7 +86,17 @@ def measure_round(cluster, options):
     cluster.run_cli(
         "model", "get", "--round", 0, "--wait", "--output", directory / "parent", "--timeout", 3000
     )
-    asyncio.run(run_command(cluster, options, length, "model", "get", "--output", directory / "model-0"))
+    asyncio.run(
+        run_command(
+            cluster,
+            direct if options.upload_only else options,
+            length,
+            "model",
+            "get",
+            "--output",
+            directory / "model-0",
+        )
+    )
     shutil.rmtree(directory / "model-0")
     for index, member in enumerate(cluster.members):
         write_update(directory / "parent", directory / "update", index)
@@ -96,6 +106,8 @@ def measure_round(cluster, options):
             run_command(cluster, direct if index else options, upload_bytes, *arguments, member=member)
         )
         shutil.rmtree(directory / "update")
+        if options.upload_only:
+            return
     arguments = "model", "get", "--round", 1, "--wait", "--output", directory / "model-1"
     asyncio.run(run_command(cluster, options, length / 2 if genesis.config.is_masked else length, *arguments))
     arguments = "update", "get", "--round", 1, "--member", "member-00", "--output", directory / "update-1"
@@ -108,9 +120,10 @@ def measure_repair(cluster):
         [name for name in cluster.list_names("storage") if list_shard_files(cluster, name)],
         time.monotonic(),
     )
-    for path in list_shard_files(cluster, names[0]):
+    for path in (paths := list_shard_files(cluster, names[0])):
         path.unlink()
-    cluster.run_cli("storage", "scrub", "--timeout", 3000, expected_status=None)
+    cluster.run_cli("storage", "scrub", "--node", names[0], "--timeout", 3000, home=get_owner(names[0]))
+    wait_until(lambda: all(path.exists() for path in paths), 3000)
     print(f"scrub and restoration: {time.monotonic() - start_time:.1f} s", flush=True)
     start_time = time.monotonic()
     cluster.wipe(names[-1])
@@ -134,6 +147,7 @@ def main():
     parser.add_argument("--reset-seconds", type=float, default=math.inf)
     parser.add_argument("--kill", action="store_true")
     parser.add_argument("--repair", action="store_true")
+    parser.add_argument("--upload-only", action="store_true")
     parser.add_argument("--privacy", default="masked")
     options = parser.parse_args()
     options.directory.mkdir()

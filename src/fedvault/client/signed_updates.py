@@ -22,6 +22,7 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.remote.certification import certify_blob, check_authorization
 from fedvault.remote.shard_uploads import upload_shard
 from fedvault.remote.shard_writer import Upload
+from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.spools import MemorySpool
 from fedvault.runtime.tasks import run_without_stage, set_timeout_cause, start_tasks
 
@@ -188,4 +189,5 @@ class _ShardSender:
 
     async def renew_receipt(self, node: StorageNode, index: int) -> Receipt:
         request = requests.StoreShard(self._signed, index, self._encoded.shards.table)
-        return await self._pool.call(node.endpoint, request, Receipt, timeout=None)
+        timeout = compute_transfer_timeout(self._encoded.shards.geometry.shard_bytes)
+        return await self._pool.call(node.endpoint, request, Receipt, timeout=timeout, is_idempotent=True)

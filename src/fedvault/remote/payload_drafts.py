@@ -69,7 +69,8 @@ class PayloadDraft:
 
     def __init__(self, length: int, buffers: BufferPool, prefix: Path | None = None) -> None:
         self._length, self._buffers, self._prefix = length, buffers, prefix
-        self.is_large = prefix is not None and length > spools.MAX_MEMORY_BYTES
+        self.is_resumable = prefix is not None
+        self.is_large = self.is_resumable and length > spools.MAX_MEMORY_BYTES
         self.verified_slices: set[int] = set()
         self._file = _DownloadFile.adopt_abandoned(prefix, length) if prefix else None
         self.has_adopted_file = self._file is not None

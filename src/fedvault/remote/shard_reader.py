@@ -1,6 +1,8 @@
 """Reads of a blob from its holders."""
 
 import asyncio
+import math
+from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby
@@ -29,6 +31,8 @@ TABLE_HEDGE_SECONDS = 0.3
 # A window is the stripes of one request to each holder. These are the most for its plaintext and a request.
 MAX_WINDOW_BYTES, MAX_REQUEST_BYTES = 12 * 2**20, 2**23
 WINDOWS_IN_FLIGHT = 4
+# A killed client loses its windows in flight, so they shrink until one takes this long, down to that size.
+RESUMABLE_WINDOW_SECONDS, MIN_RESUMABLE_WINDOW_BYTES = 1.0, 2**21
 
 
 def get_endpoints(config: Config, holders: Sequence[int | None]) -> tuple[Endpoint | None, ...]:
@@ -235,17 +239,7 @@ class ShardReader:
         consume: Callable[[list[VerifiedShard]], Awaitable[None]],
     ) -> None:
         """Pass the shards of each window of `stripes` to `consume`, a few windows at a time."""
-        await self._read_each_window(
-            blob_source, self.list_windows(blob_source.blob.header, stripes), consume
-        )
-
-    async def _read_each_window(
-        self,
-        blob_source: BlobSource,
-        windows: Sequence[range],
-        consume: Callable[[list[VerifiedShard]], Awaitable[None]],
-    ) -> None:
-        remaining = iter(windows)
+        remaining = iter(windows := self.list_windows(blob_source.blob.header, stripes))
 
         async def read_remaining() -> None:
             for window in remaining:
@@ -264,12 +258,23 @@ class ShardReader:
         cipher = BlobCipher(self._consortium_id, header, content_key)
         geometry = cipher.geometry
 
-        async def decode_window(shards: list[VerifiedShard]) -> None:
-            decode_stripes(
-                cipher, shards, lambda stripe: draft.get_outputs(stripe, geometry.locate_plaintext(stripe))
-            )
-            for stripe in shards[0].stripes:
-                draft.keep_slice(stripe)
+        async def read_missing_stripes() -> None:
+            loop, max_count = asyncio.get_running_loop(), geometry.stripe_count
+            while windows:
+                if len(stripes := windows.popleft()) > max_count:
+                    windows.appendleft(stripes[max_count:])
+                start_time, stripes = loop.time(), stripes[:max_count]
+                shards = await self.read_stripes(blob_source, stripes)
+                decode_stripes(
+                    cipher, shards, lambda item: draft.get_outputs(item, geometry.locate_plaintext(item))
+                )
+                for stripe in stripes:
+                    draft.keep_slice(stripe)
+                if draft.is_resumable:
+                    count = len(stripes) * RESUMABLE_WINDOW_SECONDS / max(loop.time() - start_time, 1e-3)
+                    max_count = math.ceil(
+                        max(count, MIN_RESUMABLE_WINDOW_BYTES / geometry.plaintext_stripe_bytes)
+                    )
 
         if not isinstance(header.size, int):
             cipher.verify_fingerprint(table.hashes, fingerprint)
@@ -279,8 +284,10 @@ class ShardReader:
             for is_kept, run in groupby(geometry.stripes, draft.verified_slices.__contains__)
             if not is_kept
         ]
-        windows = [item for run in runs for item in self.list_windows(header, range(run[0], run[-1] + 1))]
-        await self._read_each_window(blob_source, windows, decode_window)
+        windows = deque(
+            item for run in runs for item in self.list_windows(header, range(run[0], run[-1] + 1))
+        )
+        await gather_all(read_missing_stripes() for _ in range(WINDOWS_IN_FLIGHT))
         if (
             isinstance(header.size, int)
             and compute_fingerprint(draft.get_payload(), header.size) != fingerprint

@@ -80,7 +80,7 @@ class Upload:
     upload by raising the ledger's reason, if there is one.
 
     A receipt counts its node's starts, so one that seems invalid is checked again with `read_head`.
-    `renew(node, shard_index)` gets a new receipt from a holder that has restarted and still has its shard.
+    `renew(node, shard_index)` gets a new receipt, without a transfer, from a node that has the shard.
     """
 
     consortium_id: bytes
@@ -102,6 +102,7 @@ class Upload:
     _avoided_members: set[str] = field(default_factory=set)
     # After `resume`: by node id, the shards that each node that answered has or has begun, unless it is full.
     _stored_indexes: dict[int, set[int]] | None = None
+    _complete_indexes: dict[int, set[int]] = field(default_factory=dict)
 
     def _check_receipt(self, config: Config, shard_index: int, receipt: Receipt) -> None:
         check_receipt(self.consortium_id, config, ReceiptClaim(self.blob, shard_index, 0), receipt)
@@ -143,6 +144,7 @@ class Upload:
         self._stored_indexes = {
             key: item | partial_indexes[key] for key, item in stored.items() if key not in full_nodes
         }
+        self._complete_indexes = stored
         for shard_index, receipt in list(self.receipts.items()):
             if shard_index not in stored.get(receipt.node_id, {shard_index}):
                 del self.receipts[shard_index]
@@ -163,8 +165,16 @@ class Upload:
             self._check_receipt(head.config, shard_index, receipt)
         self.receipts.setdefault(shard_index, receipt)
 
+    def _is_resumed(self, source: Source) -> bool:
+        return source.part in (self._stored_indexes or {}).get(_get_node_id(source), ())
+
     async def _store_shard(self, config: Config, source: Source) -> None:
         node = config.nodes[_get_node_id(source)]
+        if self.renew and source.part in self._complete_indexes.get(node.node_id, ()):
+            with suppress(FedvaultError):
+                return await self._add_receipt(
+                    config, node.node_id, source.part, await self.renew(node, source.part)
+                )
         await self._add_receipt(config, node.node_id, source.part, await self.send(node, source.part))
 
     async def _renew_receipts(self, config: Config) -> None:
@@ -337,6 +347,7 @@ class Upload:
             list_sources,
             uses_link=self.uses_own_link,
             is_excused=self.is_excused,
+            is_resumed=self._is_resumed,
             slack_round_trips=SLOW_START_ROUND_TRIPS,
             is_withdrawn=lambda source: early_readers.get(_get_node_id(source), False),
         )

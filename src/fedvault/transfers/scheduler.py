@@ -74,6 +74,8 @@ class Job:
     get_traffic_class: Callable[[], TrafficClass] = lambda: TrafficClass.OWN
     is_withdrawn: Callable[[Source], bool] = lambda _: False
     is_excused: Callable[[Source], bool] = lambda _: False
+    # The peer has some of the bytes already, so the duration is no sample.
+    is_resumed: Callable[[Source], bool] = lambda _: False
     admit: Callable[[Source], float] = lambda _: 0.0
     tried: set[Source] = field(default_factory=set)
     running: dict[Source, Transfer] = field(default_factory=dict)
@@ -202,7 +204,7 @@ class Scheduler:
         self._set_delivered_bytes(job, job.running[source], job.link_bytes)
         transfer = self._remove_transfer(job, source)
         job.completed.add(source.part)
-        if job.byte_count:
+        if job.byte_count and not job.is_resumed(source):
             round_trip = self._link.get_round_trip(source.peer)
             self._record_slowness(transfer, round_trip, now)
             self._durations.record_completion(transfer, round_trip, now)
