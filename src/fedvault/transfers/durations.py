@@ -28,6 +28,8 @@ class Transfer:
     is_replacement: bool = False
     is_late: bool = False
     delivered_bytes: int = 0
+    # The most undelivered bytes that the process has had on the link beside it, including its own.
+    backlog_bytes: int = 0
 
     def project_seconds(self, now: float) -> float:
         """Return the whole duration at the mean rate so far."""

@@ -25,6 +25,12 @@ MIN_STALL_SECONDS, STALL_FACTOR = 2.5, 3.0
 # A peer can lengthen its measured round trip.
 MAX_EXCUSED_ROUND_TRIP_SECONDS = 0.1
 MIN_SLOWNESS_SAMPLE_COUNT = 4
+# The peak rate stands for the link's once this many peers have delivered bytes, and is at least that rate.
+MIN_PEAK_PEER_COUNT, MIN_PEAK_BYTE_RATE = 3, 100_000
+# Below this fraction of the peak rate, the link has room for a duplicate.
+MIN_BUSY_FRACTION = 0.4
+# On a faster link, a duplicate costs less time than the wait for the backlog (journal/2341).
+MAX_SLOW_BYTE_RATE = 25e6
 
 
 class Direction(NamedTuple):
@@ -146,6 +152,8 @@ class Scheduler:
         self._job_count = 0
         self._pending_jobs: set[Job] = set()
         self._queues: dict[Endpoint, _PeerQueue] = {}
+        # The first MIN_PEAK_PEER_COUNT peers that have delivered bytes.
+        self._delivering_peers: set[Endpoint] = set()
         # The undelivered bytes of each job's transfers that are not late.
         self.outstanding_bytes: Counter[Job] = Counter()
         # The first class that waits for the limit.
@@ -170,6 +178,8 @@ class Scheduler:
     def _set_delivered_bytes(self, job: Job, transfer: Transfer, byte_count: int) -> None:
         added_bytes, transfer.delivered_bytes = byte_count - transfer.delivered_bytes, byte_count
         self._delivered_bytes += added_bytes
+        if added_bytes > 0 and len(self._delivering_peers) < MIN_PEAK_PEER_COUNT:
+            self._delivering_peers.add(transfer.peer)
         if not transfer.is_late:
             self.outstanding_bytes[job] -= added_bytes
 
@@ -232,6 +242,17 @@ class Scheduler:
                 unassigned_bytes -= byte_count
                 queue.base_bytes -= byte_count
 
+    def _find_slow_link_rate(self) -> float:
+        """Return the link's rate if it is slow and seems full, and otherwise infinity."""
+        peak_rate = self.limit.peak_byte_rate
+        is_known = len(self._delivering_peers) >= MIN_PEAK_PEER_COUNT
+        is_full = self.limit.byte_rate >= MIN_BUSY_FRACTION * peak_rate
+        return (
+            max(peak_rate, MIN_PEAK_BYTE_RATE)
+            if is_known and is_full and peak_rate <= MAX_SLOW_BYTE_RATE
+            else math.inf
+        )
+
     def _list_late_transfers(self, is_link_full: bool, now: float) -> list[tuple[Job, Transfer]]:
         running = [
             (job, source, transfer)
@@ -239,6 +260,7 @@ class Scheduler:
             for (job, source), transfer in queue.transfers.items()
             if not transfer.is_late
         ]
+        backlog_bytes, peak_rate = self.outstanding_bytes.total(), self._find_slow_link_rate()
         factor = 1.0 if self._limited_class is None else BUSY_LATE_FACTOR
 
         @cache
@@ -251,6 +273,7 @@ class Scheduler:
 
         def is_late(job: Job, transfer: Transfer) -> bool:
             seconds, silent_seconds = now - transfer.start_time, now - transfer.progress_time
+            transfer.backlog_bytes = max(transfer.backlog_bytes, backlog_bytes)
             if seconds < self._slack_seconds + job.wait_seconds:
                 return False
             typical_seconds = get_typical_seconds(job.byte_count)
@@ -258,6 +281,9 @@ class Scheduler:
             stall_seconds = STALL_FACTOR * self._durations.get_past_seconds(job.byte_count)
             if silent_seconds >= min(timeout, max(MIN_STALL_SECONDS, stall_seconds) + job.wait_seconds):
                 return True
+            # A proxy or a policer hides the link's queue. No duplicate helps while that may explain the time.
+            if seconds < transfer.backlog_bytes / peak_rate + self._slack_seconds:
+                return False
             # At its mean rate, a transfer that was spared has ended by twice the timeout. A liar's has not.
             is_overtaken = transfer.project_seconds(now) - seconds >= typical_seconds
             round_trip = min(self._link.get_round_trip(transfer.peer), MAX_EXCUSED_ROUND_TRIP_SECONDS)

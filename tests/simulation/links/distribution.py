@@ -149,7 +149,7 @@ class Distribution:
         await asyncio.sleep(0 if self._case.is_masked else TABLE_SECONDS)
         cipher = SimpleNamespace(header=self._header, geometry=self._geometry, decrypt_stripe=lambda *_: None)
         buffers = SimpleNamespace(allocate=lambda size: self._memory[:size])
-        name, table = self._config.members[index].name, SimpleNamespace(hashes=b"")
+        name, table = self._config.members[index].name, SimpleNamespace(hashes=b"", blob=cipher)
         self._members[index].pool.connect_sources(self._routes.plan_member_connections(name))
         if self._case.is_masked:
             sizes = [

@@ -100,6 +100,25 @@ def test_slow_minority_is_replaced_soon_after_the_others_complete(slow_count, by
     assert 0.4 < find_hedge_time(Scheduler(link, 0.2), link, create_read(), rates) <= 0.7
 
 
+def test_full_link_without_a_queue_delay_causes_no_duplicate():
+    """Four peers share 12.5 MB/s behind a proxy. Each sends its parts in order, and one has twice as many."""
+    scheduler, peers = Scheduler(link := Link(), 0.2), list(map(create_peer, (0, 1, 2, 3, 0)))
+    for index in range(80):
+        sources = [Source(0, peers[index % 5]), Source(0, create_peer("spare"), cost=100)]
+        scheduler.add_job(Job(1, 400_000, lambda _, sources=sources: sources))
+    queues, started_count = {peer: [] for peer in peers}, 0
+    for step in range(300):
+        for job, source in scheduler.poll(now := step / 100).started:
+            queues.setdefault(source.peer, []).append((job, source))
+            started_count += 1
+        for peer in (busy := [peer for peer in peers[:4] if queues[peer]]):
+            previous_count = link.body_bytes[peer] // 400_000
+            link.body_bytes[peer] += 125_000 // len(busy)
+            if link.body_bytes[peer] // 400_000 > previous_count:
+                scheduler.record_completion(*queues[peer].pop(0), now)
+    assert started_count == 80 and not any(queues.values())
+
+
 def test_transfer_that_a_duplicate_would_not_overtake_is_not_replaced():
     link, rates = Link(), [PART_BYTES / 0.9] + 13 * [PART_BYTES / 0.4]
     assert find_hedge_time(Scheduler(link, 0.2), link, create_read(), rates) is None
