@@ -1,4 +1,4 @@
-"""The demo's check of memory, against its measured peaks of 20.2 and 26.1 GB on 2 cores (journal/305)."""
+"""The demo's check of memory, against its measured peaks with 24 GB (journal/2301)."""
 
 import shutil
 from contextlib import nullcontext
@@ -8,7 +8,6 @@ import pytest
 
 from fedvault.errors import UnavailableError
 from fedvault.local_cluster import resources
-from fedvault.local_cluster.bench.topology import override_privacy
 from fedvault.local_cluster.creation import create_cluster, create_default_settings
 from fedvault.local_cluster.synthetic import load_layout
 from fedvault.services.aggregator import slice_store
@@ -17,9 +16,7 @@ from fedvault.services.aggregator import slice_store
 @pytest.fixture(scope="module")
 def genesis(tmp_path_factory):
     directory = tmp_path_factory.mktemp("demo") / "cluster"
-    value = create_cluster(
-        directory, override_privacy(create_default_settings(40), "plaintext"), *load_layout(), 20000
-    )
+    value = create_cluster(directory, create_default_settings(40), *load_layout(), 20000)
     shutil.rmtree(directory)
     return value
 
@@ -27,11 +24,12 @@ def genesis(tmp_path_factory):
 @pytest.mark.parametrize(
     ("total_bytes", "available_bytes", "worker_count", "is_accepted"),
     [
-        (16 * 2**30, 16 * 2**30, 2, False),
-        (24e9, 20e9, 2, False),
-        (24e9, 22e9, 2, True),
+        (16e9, 16e9, 2, False),
+        (24e9, 18e9, 2, False),
+        (24e9, 20e9, 2, True),
+        (24e9, 19e9, 6, False),
         (24 * 2**30, 24e9, 8, True),
-        (134e9, 26e9, 2, False),
+        (134e9, 24e9, 2, False),
         (134e9, 27e9, 2, True),
     ],
 )

@@ -25,10 +25,12 @@ AGGREGATOR_MEMORY_MODELS = 4
 def estimate_aggregator_bytes(genesis: Genesis) -> tuple[float, float]:
     """Return the memory and the disk that all aggregator machines together need for a round."""
     config, code, shape = genesis.config, genesis.config.storage.code, genesis.update_shape
+    # In a masked round, only the first standby of a committee reads ahead.
+    reader_count = config.aggregator_threshold + 1 if config.is_masked else None
     slice_counts = Counter(
         machine
         for item in plan_partitions(genesis, config)
-        for machine in item.committee
+        for machine in item.committee[:reader_count]
         for _ in item.slices
     )
     shares = [count / shape.slice_count for count in slice_counts.values()]

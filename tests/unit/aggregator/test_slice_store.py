@@ -86,10 +86,10 @@ def test_local_cluster_counts_the_slices_beyond_the_limit_as_disk(monkeypatch, a
     assert estimate_aggregator_bytes(genesis) == pytest.approx((memory_bytes - expected, expected))
 
 
-def test_aggregators_on_one_host_divide_a_quarter_of_its_memory(monkeypatch):
+def test_aggregators_on_one_host_divide_an_eighth_of_its_memory(monkeypatch):
     monkeypatch.setattr(slice_store, "read_memory_limit", lambda: 24 * 10**9)
     limits = [slice_store.compute_slice_memory_limit(count) for count in (1, 5)]
-    assert limits == [2500 * 10**6, 1200 * 10**6]
+    assert limits == [2500 * 10**6, 600 * 10**6]
 
 
 def test_rounds_of_all_tasks_share_the_memory_limit(tmp_path):

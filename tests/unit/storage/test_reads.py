@@ -11,6 +11,7 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.requests import ReadShard
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.read_limits import MAX_READS_PER_PERIOD, PERIOD_SECONDS, ReadLimiter
+from fedvault.services.storage import cache
 from fedvault.services.storage.cache import ENTRY_OVERHEAD_BYTES, MAX_CACHE_BYTES, LruCache
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.reads import MAX_PACED_READS_PER_ORGANIZATION
@@ -135,3 +136,12 @@ def test_cache_evicts_the_least_recently_used_value():
         cache.put(key, key, 100)
         cache.get("a")
     assert [cache.get(key) for key in "abc"] == ["a", None, "c"]
+
+
+def test_nodes_on_one_host_divide_a_sixteenth_of_its_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(cache, "read_memory_limit", lambda: 24 * 10**9)
+    assert cache.ShardCache(cache.compute_memory_share(1)).max_bytes == MAX_CACHE_BYTES
+    shards, shard = cache.ShardCache(cache.compute_memory_share(160)), StoredShard(tmp_path).shard
+    for index in range(3):
+        shards.put(dataclasses.replace(shard, index=index, data=mmap.mmap(-1, 4 * 10**6)))
+    assert [index for index in range(3) if shards.get(shard.table.blob, index)] == [1, 2]

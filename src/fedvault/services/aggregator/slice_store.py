@@ -16,6 +16,8 @@ from fedvault.shards.cipher import NONCE_BYTES
 
 MAX_MEMORY_BYTES = 2500 * 10**6
 MAX_MEMORY_FRACTION = 0.25
+# A host with several aggregator processes is a local cluster, whose other servers need most of its memory.
+MAX_SHARED_MEMORY_FRACTION = 0.125
 
 
 class LostSliceError(Exception):
@@ -27,7 +29,8 @@ class LostSliceError(Exception):
 
 def compute_slice_memory_limit(process_count: int) -> int:
     """Return the bytes for each of the `process_count` aggregator processes on this host."""
-    return min(MAX_MEMORY_BYTES, int(MAX_MEMORY_FRACTION * read_memory_limit() / process_count))
+    fraction = MAX_MEMORY_FRACTION if process_count == 1 else MAX_SHARED_MEMORY_FRACTION / process_count
+    return min(MAX_MEMORY_BYTES, int(fraction * read_memory_limit()))
 
 
 class MemoryBudget:

@@ -6,12 +6,14 @@ from typing import Generic, TypeVar
 
 from fedvault.formats.blobs import Blob
 from fedvault.formats.state import State
+from fedvault.runtime.host_resources import read_memory_limit
 from fedvault.services.storage.shard_drafts import ShardImage
 from fedvault.services.storage.shard_files import ShardKey
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable
 
 MAX_CACHE_BYTES = 128 * 2**20
 MAX_CACHE_SHARDS = 256
+MAX_MEMORY_FRACTION = 1 / 16
 # The bytes for repeated reads are part of the cache's.
 MAX_REPEATED_READ_BYTES = 64 * 2**20
 MAX_TABLE_BYTES = 16 * 2**20
@@ -20,6 +22,11 @@ ENTRY_OVERHEAD_BYTES = 2**12
 
 K = TypeVar("K")
 V = TypeVar("V")
+
+
+def compute_memory_share(process_count: int) -> int:
+    """Return the limit of the cache and of each buffer pool, for `process_count` nodes on one host."""
+    return int(MAX_MEMORY_FRACTION * read_memory_limit() / process_count)
 
 
 def is_in_use(blob: Blob, state: State) -> bool:
@@ -58,7 +65,8 @@ class LruCache(Generic[K, V]):
 class ShardCache:
     """The round's durable shards, of which the oldest is evicted first. Repeated reads use the rest."""
 
-    def __init__(self) -> None:
+    def __init__(self, memory_share: int = MAX_CACHE_BYTES) -> None:
+        self.max_bytes = min(MAX_CACHE_BYTES, memory_share)
         self._shards: dict[tuple[Blob, int], VerifiedShard] = {}
         # Updates' shards that are being received or written; readers verify them. The result is None if the
         # upload fails, or if the shard is too large for memory.
@@ -81,9 +89,9 @@ class ShardCache:
 
     def put(self, shard: VerifiedShard) -> None:
         self._shards[shard.table.blob, shard.index] = shard
-        while len(self._shards) > MAX_CACHE_SHARDS or self._shard_bytes > MAX_CACHE_BYTES:
+        while len(self._shards) > MAX_CACHE_SHARDS or self._shard_bytes > self.max_bytes:
             del self._shards[next(iter(self._shards))]
-        self.repeated_reads.trim(MAX_CACHE_BYTES - self._shard_bytes)
+        self.repeated_reads.trim(self.max_bytes - self._shard_bytes)
 
     def record_disk_read(self, shard: VerifiedShard) -> None:
         """Only a second read is kept, so a replay of the history neither copies nor evicts anything."""
@@ -91,7 +99,7 @@ class ShardCache:
         if self._recent_reads.get(key):
             # The pooled buffer is larger than the chunks.
             self.repeated_reads.put(key, replace(shard, data=memoryview(bytes(shard.data))), size)
-            self.repeated_reads.trim(MAX_CACHE_BYTES - self._shard_bytes)
+            self.repeated_reads.trim(self.max_bytes - self._shard_bytes)
         self._recent_reads.put(key, True, size)
 
     def evict_shard(self, blob: Blob, shard_index: int) -> None:

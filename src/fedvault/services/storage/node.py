@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import sys
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
@@ -69,6 +70,7 @@ class NodeContext:
         start_task: Callable[[Coroutine[Any, Any, Any]], object],
         load_keys: Callable[[], Sequence[SigningKey]] = tuple,
         bootstrap_path: Path | None = None,
+        memory_share: int = sys.maxsize,
     ) -> None:
         self.organization, self.key, self.replica, self.files = organization, key, replica, files
         self.start_task = start_task
@@ -84,11 +86,11 @@ class NodeContext:
         cache_path = files.directory.with_name("head")
         self.ledger = LedgerClient(self.genesis, self.pool, organization, cache_path, bootstrap_path)
         self.follower = LedgerFollower(self.ledger, replica)
-        self.cache = ShardCache()
+        self.cache = ShardCache(memory_share)
         self.pacer = Pacer(replica, organization)
         self.quota = DiskQuota(replica, files)
         # In the pool of `files`, the buffers of reads would evict those of the next round.
-        self.window_buffers = BufferPool(MAX_IDLE_WINDOW_BYTES)
+        self.window_buffers = BufferPool(min(MAX_IDLE_WINDOW_BYTES, memory_share))
         self.repair_needed, self.is_inventory_complete = asyncio.Event(), asyncio.Event()
         # Shards that are being received or written, which the collector must not touch.
         self.incoming: Counter[ShardKey] = Counter()

@@ -21,7 +21,7 @@ from fedvault.services.read_limits import ReadLimiter
 from fedvault.services.reply_slots import acquire_reply_slot
 from fedvault.services.storage.access import STATE_WAIT_SECONDS, AuditorApprovals, authorize_read
 from fedvault.services.storage.assignments import get_position
-from fedvault.services.storage.cache import MAX_CACHE_BYTES, is_in_use
+from fedvault.services.storage.cache import is_in_use
 from fedvault.services.storage.freshness import ReplicaFreshness
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, compute_file_size
@@ -192,7 +192,7 @@ class Reads:
                 )
         node.counters["read_bytes"] += end - start
         shard = node.cache.get(blob, key.shard_index)
-        is_cacheable = blob.header.is_model and geometry.shard_bytes <= MAX_CACHE_BYTES
+        is_cacheable = blob.header.is_model and geometry.shard_bytes <= node.cache.max_bytes
         if shard is None and is_round_traffic and is_cacheable:
             shard = await run_outside_turns(self._load_model_shard(blob, key))
         if shard is None:

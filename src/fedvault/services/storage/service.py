@@ -22,6 +22,7 @@ from fedvault.services.lifecycle import (
 from fedvault.services.owner_marker import ForeignDirectoryError
 from fedvault.services.storage.adoption import adopt_directory, check_mounted
 from fedvault.services.storage.assignments import FIRST_POSITION, MEMORY_PATH, Assignment, AssignmentDatabase
+from fedvault.services.storage.cache import compute_memory_share
 from fedvault.services.storage.database_file import discard_database, is_corruption
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.replica import ForeignDatabaseError, LedgerReplica
@@ -71,7 +72,8 @@ async def _catch_up(node: NodeContext) -> None:
 
 def _open_files(options: ServiceOptions) -> ShardFiles:
     consortium_id = options.home.genesis.consortium_id
-    return ShardFiles(options.data_directory, consortium_id, BufferPool(MAX_IDLE_BUFFER_BYTES))
+    buffers = BufferPool(min(MAX_IDLE_BUFFER_BYTES, compute_memory_share(options.process_count)))
+    return ShardFiles(options.data_directory, consortium_id, buffers)
 
 
 async def _void_earlier_receipts(options: ServiceOptions, node: NodeContext) -> None:
@@ -185,6 +187,7 @@ async def _run_once(options: ServiceOptions, database: AssignmentDatabase) -> No
                 group.create_task,
                 options.load_keys,
                 options.bootstrap_path,
+                compute_memory_share(options.process_count),
             )
             apply_trusted_epoch(home, node.ledger.verifier)
             await _serve(options, identity, node)
