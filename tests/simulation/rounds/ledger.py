@@ -55,8 +55,6 @@ class RoundConsortium(Consortium):
         length = len(build_payload_header(spec, "float32")) + 4 * setting.element_count
         self.genesis = replace(genesis, config=config, spec=spec, update_length=length)
         self.consortium_id = self.genesis.consortium_id
-        # The holders of updates are part of a scenario's workload, so a new ledger version keeps them.
-        self.placement_id = replace(self.genesis, version=3, config=replace(config, version=3)).consortium_id
 
 
 class LedgerProcess(Process):

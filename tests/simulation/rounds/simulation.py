@@ -21,8 +21,7 @@ from fedvault.aggregation.partitions import Machine
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.config import DEFAULT_LINK_MBIT
 from fedvault.formats.round_records import DecisionRecord, TimedCloseRecord
-from fedvault.ledger.model_holders import rank_model_nodes
-from fedvault.ledger.placement import rank_nodes
+from fedvault.remote.shard_writer import rank_upload_nodes
 from fedvault.shards.geometry import Geometry
 from tests.simulation.rounds.aggregator import Aggregator
 from tests.simulation.rounds.checker import Checker
@@ -89,11 +88,9 @@ class Simulation:
             self.aggregators.append(machine)
 
     def rank_nodes(self, header):
-        config, number = self.genesis.config, header.round_number
-        if header.is_model:
-            ranking = rank_model_nodes(config, self.genesis.consortium_id, number)
-        else:
-            ranking = rank_nodes(config, self.consortium.placement_id, number, header.member)
+        ranking = rank_upload_nodes(
+            self.genesis.config, self.genesis.consortium_id, header.round_id, header.member
+        )
         return [self.nodes[node_id] for node_id in ranking]
 
     def write_trace(self, *parts):

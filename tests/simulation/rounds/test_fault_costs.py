@@ -1,5 +1,7 @@
 """What an aggregator's fault may add to a round with updates of 60 MB, and what standbys may read."""
 
+from dataclasses import replace
+
 import pytest
 
 from fedvault.formats.blobs import Code
@@ -22,9 +24,15 @@ def healthy_burst(setting):
     return measure_costs(create_scenario(setting, "healthy", 0), 0)
 
 
-def test_standbys_read_only_on_idle_links_in_a_healthy_burst(setting, healthy_burst):
-    """Five aggregators fill their links. If all members aggregate, theirs have room."""
-    assert 1 <= healthy_burst.read_ratio < (1.05 if len(setting.machine_counts) == 5 else 1.5)
+@pytest.mark.parametrize("added_count", range(3))
+def test_standbys_read_only_on_idle_links_in_a_healthy_burst(setting, added_count):
+    """A link is idle while its active reads wait for a holder with more shards than the others.
+
+    Each element count gives another consortium id, and so another placement.
+    """
+    setting = replace(setting, element_count=setting.element_count + added_count)
+    read_ratio = measure_costs(create_scenario(setting, "healthy", 0), 0).read_ratio
+    assert 1 <= read_ratio < (1.05 if len(setting.machine_counts) == 5 else 1.2)
 
 
 @pytest.mark.parametrize(
