@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from fedvault import Client
 from fedvault.aggregation.partitions import Machine, plan_partitions
+from fedvault.founding.settings import override_privacy
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench import usage
 from fedvault.local_cluster.bench.scenario import SETTLE_SECONDS, run_benchmark_cluster
@@ -77,7 +78,7 @@ def main():
     parser.add_argument("--cores", type=int, default=8)
     arguments = parser.parse_args()
     os.environ["FEDVAULT_LOG_LEVEL"] = "debug"
-    settings = create_default_settings(arguments.members)
+    settings = override_privacy(create_default_settings(arguments.members), "plaintext")
     with (
         run_benchmark_cluster(settings, None, None, arguments.rounds, 120) as benchmark,
         Client(benchmark.cluster.auditor_home) as auditor,

@@ -1,6 +1,6 @@
 """Time `audit replay`, `export` and `verify` of a full-size round, against hashing its inputs on one core.
 
-    python -m benchmarks.audit_replay [--members 40] [--rule clipped_mean] [--privacy masked] [--workers N]
+    python -m benchmarks.audit_replay [--members 40] [--rule clipped_mean] [--privacy plaintext] [--workers N]
 
 Run it from the repository root; it needs 6 GB of disk. A local cluster runs one round, in which one update is
 scaled so that it is clipped or excluded. Each timed run is a new process, from its start to its exit. The CPU
@@ -122,7 +122,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--members", type=int, default=40)
     parser.add_argument("--rule", default="clipped_mean")
-    parser.add_argument("--privacy", choices=["masked", "plaintext"], default="plaintext")
+    parser.add_argument("--privacy", choices=["masked", "plaintext"], default="masked")
     parser.add_argument("--layout", help="a layout file; by default the built-in 60 MB layout")
     parser.add_argument("--workers", type=int, default=0, help="by default, the commands' own default")
     parser.add_argument("--repeats", type=int, default=3)

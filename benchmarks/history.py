@@ -331,6 +331,7 @@ def main():
     options = {"storage_nodes": node_count, "start": False, "storage": {"lost_after_seconds": 10**6}}
     # The synthetic rounds are generated in parallel, and have only the rotations that the ledger requires.
     options["rounds"] = {"key_rotation_rounds": 10**9}
+    options["aggregation"] = {"privacy": "plaintext"}
     with run_cluster(arguments.directory, arguments.members, **options) as cluster:
         if arguments.scenario == "catch-up":
             run_catch_up(cluster, arguments)

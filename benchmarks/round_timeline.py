@@ -10,8 +10,9 @@ from collections import defaultdict
 from datetime import datetime
 from statistics import median
 
+from fedvault.founding.settings import override_privacy
 from fedvault.local_cluster.bench.scenario import Conditions, run_benchmark_cluster
-from fedvault.local_cluster.bench.topology import override_aggregators, override_privacy
+from fedvault.local_cluster.bench.topology import override_aggregators
 from fedvault.local_cluster.bench.traffic import Traffic
 from fedvault.local_cluster.creation import create_default_settings
 from fedvault.local_cluster.emulation.profile import load_profile

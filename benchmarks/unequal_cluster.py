@@ -47,7 +47,8 @@ def main():
     members.append({"name": "member-03", "roles": ["validator", "storage"]})
     settings = {
         "plan": {"last_round": options.rounds, "hyperparameters": {"learning_rate": SCENARIO.learning_rate}},
-        "aggregation": {"accept_exposed_updates": True} | ({"rule": options.rule} if options.rule else {}),
+        "aggregation": {"privacy": "plaintext", "accept_exposed_updates": True}
+        | ({"rule": options.rule} if options.rule else {}),
     }
     with tempfile.TemporaryDirectory() as directory:
         model.save_pretrained(initial := Path(directory, "initial"), save_embedding_layers=False)

@@ -13,6 +13,7 @@ import numpy as np
 from fedvault import Client
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.aggregation.kernels import accumulate_updates
+from fedvault.founding.settings import override_privacy
 from fedvault.local_cluster.bench.scenario import run_benchmark_cluster
 from fedvault.local_cluster.creation import create_default_settings
 
@@ -64,7 +65,9 @@ def main():
     parser.add_argument("--worker-counts", type=int, nargs="+", default=[1, 2, 8])
     parser.add_argument("--passes", type=int, default=3)
     arguments = parser.parse_args()
-    with run_benchmark_cluster(create_default_settings(MEMBER_COUNT), None, None, 0, 120) as benchmark:
+    with run_benchmark_cluster(
+        override_privacy(create_default_settings(MEMBER_COUNT), "plaintext"), None, None, 0, 120
+    ) as benchmark:
         home, genesis, checksums = benchmark.cluster.auditor_home, benchmark.genesis, set()
         members = [member.name for member in genesis.config.members]
         for worker_count in arguments.worker_counts * arguments.passes:

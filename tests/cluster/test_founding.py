@@ -83,14 +83,13 @@ def test_draft_states_the_machines_readers_tolerance_and_burst_time(tmp_path):
         run_cli("found", "member", "--home", tmp_path / name, *options, "--address", f"aggregator-2={name}:1")
     run_cli("found", "auditor", "--home", tmp_path / "audit", "--name", "audit")
     tables = "".join(f'[[members]]\nname = "{name}"\nlink_mbit = 1\n' for name in MEMBERS)
-    (config := tmp_path / "consortium.toml").write_text(
-        f'[aggregation]\nprivacy = "plaintext"\naggregators = "members"\n{tables}'
-    )
+    (config := tmp_path / "consortium.toml").write_text(f'[aggregation]\naggregators = "members"\n{tables}')
     options = ["--config", config, "--model", SMALL_MODEL, "--output", tmp_path / "draft", "--json"]
     command = ["found", "draft", *tmp_path.glob("*/public.json"), *options]
     assert "members.weight is missing" in run_cli(*command, expected_status=2).json["message"]
     config.write_text(config.read_text().replace("link_mbit", "weight = 1\nlink_mbit"))
-    result = run_cli(*command).json
+    assert "`fedvault found inspector`" in run_cli(*command, expected_status=2).json["message"]
+    result = run_cli(*command, "--privacy", "plaintext").json
     genesis = read_genesis(tmp_path / "draft")
     assert genesis.config.active_aggregators["north"].other_addresses == ("north.example:7401", "north:1")
     assert result["update_readers"] == [*sorted(MEMBERS), "audit"]

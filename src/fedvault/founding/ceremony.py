@@ -155,6 +155,14 @@ def assemble_draft(
         settings, {item.name: item.region for item in candidates if item.aggregator}
     )
     compute_threshold = compute_min_threshold if members_aggregate else compute_majority
+    if members_aggregate and (others := [item.name for item in candidates if item.name not in aggregators]):
+        if aggregation.aggregators:
+            raise InvalidInputError(
+                'aggregation.aggregators is "members", expected the aggregator role for each trainer that '
+                f"runs a server, but {', '.join(others)} lacks it; list the aggregators instead"
+            )
+        # The default then names the other members.
+        members_aggregate = False
     role_counts = Counter(role for member in members for role in member.roles)
     config = Config(
         members=members,

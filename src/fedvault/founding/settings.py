@@ -118,6 +118,12 @@ class ConsortiumSettings(Document, frozen=True):
         return self.aggregation.aggregators
 
 
+def override_privacy(settings: ConsortiumSettings, privacy: Privacy | None) -> ConsortiumSettings:
+    """Return `settings` with that `aggregation.privacy`, unless it is None."""
+    aggregation = replace(settings.aggregation, privacy=privacy or settings.aggregation.privacy)
+    return replace(settings, aggregation=aggregation)
+
+
 _ROLES_BY_KEY = {"weight": "trainer", "storage_nodes": "storage", "aggregator_machines": "aggregator"}
 
 

@@ -39,6 +39,7 @@ MAX_ORGANIZATION_COUNT = 2 * MAX_MEMBER_COUNT
 MAX_ORGANIZATION_NAME_LENGTH = 64
 MAX_INSPECTOR_COUNT = 5
 MASKED_RULES = ("clipped_mean", "scaled_clipped_mean")
+PLAINTEXT_REMEDY = 'or privacy = "plaintext" (--privacy plaintext), with which aggregators read every update'
 
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
 _ADDRESS_PATTERN = re.compile(r"([A-Za-z0-9][A-Za-z0-9._-]{0,252}|\[[0-9A-Fa-f:.]{2,45}\]):([1-9][0-9]{0,4})")
@@ -236,7 +237,10 @@ def _check_aggregators(aggregators: Sequence[str], config: Config) -> None:
     for name in aggregators:
         member = config.active_members.get(name)
         is_valid = member and member.aggregator
-        _require(is_valid, f"an entry of {key}", name, "an active member that has registered an aggregator")
+        expected = "an active member that has registered an aggregator"
+        if config.members_aggregate:
+            expected += f', as each trainer that runs a server must while {key} is "members"'
+        _require(is_valid, f"an entry of {key}", name, expected)
     count = len(aggregators)
     is_complete = not config.members_aggregate or aggregators == config.aggregator_candidates
     _require(is_complete, key, list(aggregators), "every member, because members_aggregate is set")
@@ -274,7 +278,7 @@ def _check_privacy(config: Config, previous: Config | None) -> None:
 
     name = config.task.name
     was_masked = previous and name in previous.task_names and previous.for_task(name).is_masked
-    alternative = "or --finish-task" if was_masked else 'or privacy = "plaintext"'
+    alternative = "or --finish-task" if was_masked else PLAINTEXT_REMEDY
 
     def require(condition: object, key: str, value: object, expected: str) -> None:
         _require(condition, key + suffix, value, f"{expected} in masked rounds, {alternative}")
@@ -283,10 +287,13 @@ def _check_privacy(config: Config, previous: Config | None) -> None:
     require(config.rule in MASKED_RULES, "aggregation.rule", config.rule, " or ".join(MASKED_RULES))
     is_in_range = MIN_TRAINER_COUNT <= trainer_count <= MAX_TRAINER_COUNT
     expected = f"{MIN_TRAINER_COUNT} to {MAX_TRAINER_COUNT}"
+    if previous and trainer_count < MIN_TRAINER_COUNT:
+        expected += " (add one with --participant)"
     require(is_in_range, "the count of active participants", trainer_count, expected)
     minimum = config.min_updates_floor
     require(rounds.min_updates >= minimum, "rounds.min_updates", rounds.min_updates, f"at least {minimum}")
-    require(config.active_inspectors, "aggregation.inspectors", [], "at least one inspector")
+    expected = "at least one inspector (the public file from `fedvault found inspector`)"
+    require(config.active_inspectors, "aggregation.inspectors", [], expected)
     # The replayer may be suspended or leave later. Its absence then raises an alert, and blocks no change.
     replayers = {item.name for item in config.auditors} | config.members_by_name.keys()
     is_known = rounds.replayer is None or rounds.replayer in replayers
@@ -308,7 +315,7 @@ def check_masked_model_sizes(genesis: Genesis, config: Config, previous: Config 
                 element_count,
                 f"at least {MIN_MASKED_ELEMENT_COUNT} in masked rounds, because an inspector learns "
                 f"{PROJECTION_WORDS} sums of each update, which reveal much of a smaller one; "
-                'use a larger adapter, or privacy = "plaintext"',
+                f"use a larger adapter, {PLAINTEXT_REMEDY}",
             )
 
 

@@ -14,7 +14,7 @@ from tests.cluster.harness import SMALL_MODEL, write_small_layout
 
 def found_cluster(directory, member_count=4, rounds=None, **aggregation):
     members = [{"name": f"member-{index:02}", "storage_nodes": 2} for index in range(member_count)]
-    table = {"members": members, "rounds": rounds or {}, "aggregation": {"privacy": "masked", **aggregation}}
+    table = {"members": members, "rounds": rounds or {}, "aggregation": aggregation}
     return create_cluster(directory, convert_settings(table), *create_spec(SMALL_MODEL), 3000).config
 
 
@@ -52,14 +52,17 @@ def test_member_and_auditor_inspect_only_with_an_accepted_risk(tmp_path):
     "settings",
     [{"rule": "mean"}, {"rule": "trimmed_mean"}, {"rounds": {"min_updates": 2}}, {"inspectors": []}],
 )
-def test_settings_that_cannot_be_masked_name_plaintext(tmp_path, settings):
-    with pytest.raises(InvalidInputError, match='privacy = "plaintext"'):
+def test_settings_that_cannot_be_masked_are_refused_unless_they_say_plaintext(tmp_path, settings):
+    with pytest.raises(
+        InvalidInputError, match=r'in masked rounds, or privacy = "plaintext" \(--privacy plai'
+    ):
         found_cluster(tmp_path, **settings)
+    assert not found_cluster(tmp_path, privacy="plaintext", **settings).is_masked
 
 
 def test_model_that_an_inspectors_sums_reveal_is_refused(tmp_path):
     members = [{"name": f"member-{index:02}"} for index in range(4)]
-    settings = convert_settings({"members": members, "aggregation": {"privacy": "masked"}})
+    settings = convert_settings({"members": members})
     with pytest.raises(InvalidInputError, match=r"is 2232, expected at least 2240 .* learns 256 sums"):
         create_cluster(tmp_path / "cluster", settings, *load_layout(write_small_layout(tmp_path, 279)), 3000)
 

@@ -88,3 +88,12 @@ def test_roles_default_to_those_of_the_public_file(tmp_path):
     config = ceremony.assemble_draft(organizations, settings, *create_spec(SMALL_MODEL)).config
     assert [member.roles for member in config.members[4:]] == [("trainer",), ("validator",)]
     assert (config.total_weight, list(config.aggregators)) == (35, trainers)
+
+
+def test_masked_default_names_the_aggregators_if_a_trainers_servers_include_none(tmp_path):
+    archive = {"name": "archive", "roles": ["trainer", "storage"]}
+    config = found_cluster(tmp_path / "default", create_settings(archive))
+    assert config.is_masked and not config.members_aggregate
+    assert (config.aggregators, config.aggregator_threshold) == (tuple(f"member-{i}" for i in range(4)), 3)
+    with pytest.raises(InvalidInputError, match="but archive lacks it; list the aggregators"):
+        found_cluster(tmp_path / "refused", create_settings(archive, aggregation={"aggregators": "members"}))

@@ -34,10 +34,10 @@ def _traffic_option(name: str, field: str, value_type: Any, description: str) ->
     epilog=format_examples(
         "bench",
         "bench --members 7 --arrivals burst --rounds 5 --json",
-        "bench --privacy masked --members 12",
+        "bench --privacy plaintext --members 12",
         "bench --network stock --members 8 --arrivals uneven",
         "bench --network equal --arrivals burst --aggregators members",
-        "bench --network equal --trainers 300 --aggregators members",
+        "bench --network equal --trainers 300 --privacy plaintext --aggregators members",
         "bench --network tuned+uneven --members 8 --declare-links --seed 2 --loss-percent 0.1",
     )
 )
@@ -46,7 +46,9 @@ def _traffic_option(name: str, field: str, value_type: Any, description: str) ->
     "--trainers", type=click.IntRange(4, 1000), help="Add members that only train, up to this total."
 )
 @click.option("--config", type=INPUT_FILE, help="A TOML file with the members and parameters.")
-@click.option("--privacy", type=click.Choice(["masked", "plaintext"]), help="Override aggregation.privacy.")
+@click.option(
+    "--privacy", type=click.Choice(["masked", "plaintext"]), help="Default: masked, or as in --config."
+)
 @click.option("--aggregators", metavar="members|NAME,...", help="Override the members that aggregate.")
 @click.option(
     "--aggregator-machines", type=click.IntRange(1, 16), help="Override the machines of each aggregator."
@@ -140,9 +142,9 @@ def bench(
     Start-up, one warm-up round and the check of every model are not timed.
     """
     from fedvault.cli.bench_text import format_report, format_round
-    from fedvault.founding.settings import read_settings
+    from fedvault.founding.settings import override_privacy, read_settings
     from fedvault.local_cluster.bench.scenario import Conditions, run_scenario
-    from fedvault.local_cluster.bench.topology import override_aggregators, override_privacy
+    from fedvault.local_cluster.bench.topology import override_aggregators
     from fedvault.local_cluster.creation import create_default_settings
     from fedvault.local_cluster.emulation.profile import load_profile
 

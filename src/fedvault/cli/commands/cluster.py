@@ -40,7 +40,7 @@ def cluster() -> None:
 @click.option(
     "--privacy",
     type=click.Choice(["masked", "plaintext"]),
-    help="Whether updates are masked, in place of aggregation.privacy. Masks add neutral inspectors.",
+    help="Default: masked, or as in --config. Masks add neutral inspectors.",
 )
 @click.option("--base-port", type=click.IntRange(1, 65535), help="Default: a free range below 32000.")
 @offline_options
@@ -55,18 +55,15 @@ def initialize_cluster(
     base_port: int | None,
 ) -> None:
     """Create the genesis, homes and data directories in DIRECTORY."""
-    from msgspec.structs import replace
-
     from fedvault.cli.summary import summarize_genesis
-    from fedvault.founding.settings import read_settings
+    from fedvault.founding.settings import override_privacy, read_settings
     from fedvault.local_cluster.creation import count_ports, create_cluster, create_default_settings
     from fedvault.local_cluster.ports import reserve_ports
 
     if members and config:
         raise click.UsageError("expected at most one of --members and --config")
     settings = read_settings(config) if config else create_default_settings(members or DEFAULT_MEMBER_COUNT)
-    if privacy:
-        settings = replace(settings, aggregation=replace(settings.aggregation, privacy=privacy))
+    settings = override_privacy(settings, privacy)
     spec, payload = load_pinned_model(model, layout, base_model)
     with nullcontext(base_port) if base_port else reserve_ports(count_ports(settings)) as first_port:
         genesis = create_cluster(directory, settings, spec, payload, first_port)

@@ -2,7 +2,7 @@
 
 from itertools import count
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Literal
 
 import click
 
@@ -227,6 +227,9 @@ def create_inspector(home: Path, name: str | None, host: str, port: int | None, 
 )
 @click.argument("public_files", nargs=-1, required=True, type=INPUT_FILE)
 @click.option("--config", type=INPUT_FILE, required=True, help="A TOML file with the members and parameters.")
+@click.option(
+    "--privacy", type=click.Choice(["masked", "plaintext"]), help="Default: masked, or as in --config."
+)
 @model_options
 @base_model_option
 @_output_option
@@ -234,6 +237,7 @@ def create_inspector(home: Path, name: str | None, host: str, port: int | None, 
 def create_draft(
     public_files: tuple[Path, ...],
     config: Path,
+    privacy: Literal["masked", "plaintext"] | None,
     model: Path | None,
     layout: Path | None,
     base_model: str | None,
@@ -242,10 +246,10 @@ def create_draft(
     """Anyone: assemble a draft genesis from the public files."""
     from fedvault.formats.genesis import GenesisFile
     from fedvault.founding.ceremony import assemble_draft
-    from fedvault.founding.settings import read_settings
+    from fedvault.founding.settings import override_privacy, read_settings
     from fedvault.home.identity import read_public_file
 
-    settings = read_settings(config)
+    settings = override_privacy(read_settings(config), privacy)
     if not any(member.weight for member in settings.members):
         raise InvalidInputError(
             "members.weight is missing, expected each trainer's example count. With weight = 1 for all, "

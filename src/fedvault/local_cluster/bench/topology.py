@@ -4,7 +4,7 @@ import math
 
 from msgspec.structs import replace
 
-from fedvault.formats.config import DEFAULT_LINK_MBIT, Privacy, format_aggregator_process
+from fedvault.formats.config import DEFAULT_LINK_MBIT, format_aggregator_process
 from fedvault.founding.planning import choose_aggregators
 from fedvault.founding.settings import ConsortiumSettings
 from fedvault.local_cluster.creation import assign_regions, list_inspector_names
@@ -14,12 +14,6 @@ from fedvault.local_cluster.emulation.profile import Profile, Topology, draw_top
 
 def _list_aggregators(settings: ConsortiumSettings) -> tuple[str, ...]:
     return choose_aggregators(settings, assign_regions(settings))
-
-
-def override_privacy(settings: ConsortiumSettings, privacy: Privacy | None) -> ConsortiumSettings:
-    return (
-        replace(settings, aggregation=replace(settings.aggregation, privacy=privacy)) if privacy else settings
-    )
 
 
 def override_aggregators(
