@@ -30,27 +30,47 @@ def pytest_xdist_auto_num_workers():
     return max(1, min(worker_count, read_available_memory() // WORKER_MEMORY_BYTES, MAX_WORKER_COUNT))
 
 
+def pytest_generate_tests(metafunc):
+    if metafunc.definition.get_closest_marker("plaintext") and "module_privacy" in metafunc.fixturenames:
+        metafunc.parametrize("module_privacy", ["plaintext"], indirect=True, scope="module")
+
+
 @contextmanager
-def _provide_cluster_factory(tmp_path_factory):
+def _provide_cluster_factory(tmp_path_factory, privacy):
     from tests.cluster.harness import run_cluster
 
+    def create_cluster(*arguments, aggregation=None, **options):
+        directory = tmp_path_factory.mktemp("cluster") / "cluster"
+        aggregation = {"privacy": privacy} | (aggregation or {})
+        return stack.enter_context(run_cluster(directory, *arguments, aggregation=aggregation, **options))
+
     with ExitStack() as stack:
-        yield lambda *arguments, **options: stack.enter_context(
-            run_cluster(tmp_path_factory.mktemp("cluster") / "cluster", *arguments, **options)
-        )
+        yield create_cluster
+
+
+@pytest.fixture(scope="module")
+def module_privacy(request):
+    """The privacy of a module's shared clusters. Its tests with the `plaintext` marker share other ones."""
+    return getattr(request, "param", "masked")
 
 
 @pytest.fixture
-def create_cluster(tmp_path_factory):
+def privacy(module_privacy):
+    """The privacy of a test's own clusters. A test parametrizes this to run with both."""
+    return module_privacy
+
+
+@pytest.fixture
+def create_cluster(tmp_path_factory, privacy):
     """A function with the options of harness.run_cluster. Its clusters end with the test."""
-    with _provide_cluster_factory(tmp_path_factory) as factory:
+    with _provide_cluster_factory(tmp_path_factory, privacy) as factory:
         yield factory
 
 
 @pytest.fixture(scope="module")
-def create_module_cluster(tmp_path_factory):
+def create_module_cluster(tmp_path_factory, module_privacy):
     """Like create_cluster, for a fixture that the tests of one module share."""
-    with _provide_cluster_factory(tmp_path_factory) as factory:
+    with _provide_cluster_factory(tmp_path_factory, module_privacy) as factory:
         yield factory
 
 

@@ -22,6 +22,8 @@ from tests.support.faulty_rounds import ControlledRound
 from tests.support.faulty_servers import count_faults, start_faulty
 from tests.support.storage import set_node_states, wait_for_full_redundancy
 
+pytestmark = pytest.mark.plaintext("the templates have plaintext statements")
+
 NAME, LOST_NODE = "member-00", "member-01-storage-0"
 # PullModelShard needs the reply to GetModelTable.
 DECIDED_ROUND_LABELS = (

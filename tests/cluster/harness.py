@@ -13,7 +13,7 @@ from pathlib import Path
 
 from fedvault.adapters.base_config import read_base_config
 from fedvault.adapters.base_model import compute_base_digest, find_checkpoint, replace_base_digest
-from fedvault.adapters.reader import create_spec
+from fedvault.adapters.reader import build_payload, create_spec
 from fedvault.formats.blobs import SEGMENT_ELEMENTS
 from fedvault.founding.settings import convert_settings
 from fedvault.local_cluster import control
@@ -23,11 +23,16 @@ from fedvault.local_cluster.ports import reserve_ports
 from fedvault.local_cluster.synthetic import generate_update, load_layout
 from fedvault.local_cluster.temporary import guard_cluster
 from fedvault.runtime.files import TEMPORARY_SUFFIX
+from fedvault.shards.fingerprints import compute_fingerprint
 
 ADAPTERS = Path(__file__).parents[1] / "data" / "adapters"
 SMALL_MODEL = ADAPTERS / "llama_f32" / "reference"
 TIMEOUT = 180
 SPARE_PORT_COUNT = 20
+PLAINTEXT = {"privacy": "plaintext"}
+# A test may kill one of these, so that a round needs both others.
+THREE_AGGREGATORS = {"aggregators": ["member-00", "member-01", "member-02"]}
+PRIVACIES = ["masked", "plaintext"]
 
 
 @dataclass
@@ -51,8 +56,8 @@ def run_cli(*arguments, expected_status=0, timeout=600, **options):
     return CliResult(result.returncode, result.stdout, result.stderr)
 
 
-def write_small_layout(directory, column_count=64):
-    """Write a --layout file of one LoRA pair, and return its path."""
+def write_small_layout(directory, column_count=280):
+    """Write a --layout file of one LoRA pair, and return its path. The default is the smallest maskable."""
     module = "base_model.model.layers.0.q_proj"
     tensors = [[f"{module}.lora_A.weight", [4, column_count]], [f"{module}.lora_B.weight", [column_count, 4]]]
     path = directory / "layout.json"
@@ -91,6 +96,8 @@ class Cluster(ClusterDirectory):
         self.genesis = genesis
         self.members = [member.name for member in genesis.config.members]
         self.spare_ports = spare_ports
+        # The senders that ControlledRound may find clipped.
+        self.scaled_members = set()
         self._stack = stack
         self._clients = {}
 
@@ -174,6 +181,21 @@ class Cluster(ClusterDirectory):
         task_offset = 0 if parent.task == "default" else zlib.crc32(parent.task.encode())
         return generate_update(parent.spec, parent.tensors, member_index, round_number + task_offset)
 
+    def read_adapter_fingerprint(self, round_number, member, client=None, timeout=TIMEOUT):
+        """Read and hash a certified update, and return the fingerprint of the adapter that its sender signed.
+
+        In a plaintext round, that is the fingerprint of the bytes that were read.
+        """
+        client = client or self.get_client()
+        payload = client.get_update(round_number, member, timeout=timeout).payload
+        located = client.run(client.session.ledger.find_record(round_number, member), timeout)
+        statement = located.proof.record.signed.statement
+        assert compute_fingerprint(payload, statement.blob.header.size) == statement.fingerprint
+        return statement.adapter_fingerprint.hex()
+
+    def compute_adapter_fingerprint(self, tensors):
+        return compute_fingerprint(build_payload(tensors, self.genesis.spec)).hex()
+
     def run_round(self, members=None, task="default"):
         """Submit an update for each of `members`, by default all, and return the round's model."""
         parent = self.get_client(task=task).get_model()
@@ -198,9 +220,9 @@ def run_cluster(
     """Yield a started Cluster in `directory`; afterwards, or if the test process dies, kill and delete it.
 
     `members` is a count, or a list of [[members]] tables. `settings` are the other keys of the TOML file, as
-    in rounds={"deadline_seconds": 5}. The default is 4 + 8 + 3 processes with 2+4 shards and a 12 KB model.
-    aggregation={"privacy": "masked"} adds inspector-0. Each name in its "inspectors" that is no member and
-    not auditor-0 becomes a neutral inspector.
+    in rounds={"deadline_seconds": 5}. The default is masked, with 4 validators, 8 storage nodes,
+    4 aggregators, inspector-0, 2+4 shards and a 12 KB model. aggregation=PLAINTEXT has 3 aggregators. Each
+    name in its "inspectors" that is no member and not auditor-0 becomes a neutral inspector.
     """
     if isinstance(members, int):
         members = [{"name": f"member-{index:02}"} for index in range(members)]
@@ -208,8 +230,7 @@ def run_cluster(
         {"storage_nodes": storage_nodes if "storage" in member.get("roles", ["storage"]) else 0} | member
         for member in members
     ]
-    aggregation = {"privacy": "plaintext"} | settings.get("aggregation", {})
-    converted = convert_settings({"members": members, **settings, "aggregation": aggregation})
+    converted = convert_settings({"members": members, **settings})
     spec, payload = load_layout(layout) if layout else create_spec(model)
     if not layout and (base_directory := find_checkpoint(model.parent / "base_model")):
         spec = replace_base_digest(

@@ -8,7 +8,7 @@ from fedvault.services.storage import scrubber
 from fedvault.services.storage.rebuilder import Rebuilder
 from fedvault.services.storage.shard_files import HEADER_BYTES
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import PRIVACIES, TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.support.faulty_servers import start_faulty
 from tests.support.storage import (
@@ -32,6 +32,11 @@ def wait_for_round(cluster, name, round_number):
     wait_until(lambda: (status := cluster.get_status(name)) and status.round_number == round_number)
 
 
+def get_resumed_round(cluster):
+    """A recovery ends a masked round, whose seeds the lost blocks may have released."""
+    return 3 if cluster.genesis.config.is_masked else 2
+
+
 def recover_without_round_2(cluster):
     cluster.run_round()
     wait_for_round(cluster, LAGGING, 2)
@@ -51,6 +56,7 @@ def recover_from_lagging_validator(cluster):
     cluster.start(*WIPED, LAGGING)
 
 
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_absent_validator_exits_and_rejoins_with_an_empty_directory(cluster):
     recover_without_round_2(cluster)
     height = wait_until(lambda: cluster.get_status(LAGGING)).height
@@ -61,16 +67,16 @@ def test_absent_validator_exits_and_rejoins_with_an_empty_directory(cluster):
         wait_until(lambda: "is not the consortium's" in cluster.read_log(ABSENT))
         cluster.wipe(ABSENT)
         cluster.start(ABSENT)
-        assert runbook.run("round show")["round"] == 2
+        assert runbook.run("round show")["round"] == get_resumed_round(cluster)
     for name in cluster.list_names("validator"):
-        wait_for_round(cluster, name, 2)
+        wait_for_round(cluster, name, get_resumed_round(cluster))
 
 
 def repeat_round_2(cluster):
     """Return, by node, the shard files of the lost round 2."""
     nodes = cluster.list_names("storage")
     shards = {name: list(cluster.get_data_directory(name).glob("shards/*/2-*.shard")) for name in nodes}
-    cluster.start(*nodes, *cluster.list_names("aggregator"))
+    cluster.start(*nodes, *cluster.list_names("aggregator"), *cluster.list_names("inspector"))
     (cluster.get_home() / "cache").mkdir(exist_ok=True)
     cluster.delete_from_home("auditor-0", "cache")
     for member in cluster.members:
@@ -78,11 +84,15 @@ def repeat_round_2(cluster):
         parent = cluster.get_client(member).get_model()
         update = cluster.create_update(member, 7, parent)
         cluster.get_client(member).submit_update(update, parent=parent, timeout=TIMEOUT)
-    assert len(cluster.get_client().wait_for_model(2, timeout=TIMEOUT).manifest.inputs) == 4
+    assert (
+        len(cluster.get_client().wait_for_model(get_resumed_round(cluster), timeout=TIMEOUT).manifest.inputs)
+        == 4
+    )
     assert any(shards.values())
     return shards
 
 
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_rounds_resume_and_the_shards_of_the_lost_round_stay(cluster):
     recover_without_round_2(cluster)
     shards = repeat_round_2(cluster)
@@ -91,6 +101,7 @@ def test_rounds_resume_and_the_shards_of_the_lost_round_stay(cluster):
     assert all(path.exists() for paths in shards.values() for path in paths)
 
 
+@pytest.mark.plaintext("the shards are those of an earlier ledger version")
 def test_erasure_of_another_update_keeps_the_lost_rounds_shards_without_fingerprints(create_cluster):
     cluster = create_cluster(allow_erasure=True)
     recover_without_round_2(cluster)

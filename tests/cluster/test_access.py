@@ -47,6 +47,7 @@ def test_key_without_a_network_role_gets_nothing(ended, key_name):
         assert get_error_code(load_key(cluster, SENDER, "client"), endpoint, requests.GetStatus()) is None
 
 
+@pytest.mark.plaintext("it needs a readable update")
 def test_requests_need_their_role(ended):
     cluster, config = ended.cluster, ended.cluster.genesis.config
     located, manifest = find_record(ended, SENDER), find_record(ended, "").proof.record.attested.manifest
@@ -126,11 +127,13 @@ def test_parity_terms_need_a_whole_group_and_differ_between_challengers(ended):
             request_terms("validator", invalid)
 
 
+@pytest.mark.plaintext("it needs a readable update")
 def test_member_cannot_read_the_update_of_another(ended):
     with pytest.raises(RefusedError, match="may not read"):
         ended.cluster.get_client(COMPETITOR).get_update(ended.number, SENDER)
 
 
+@pytest.mark.plaintext("it needs a readable update")
 def test_no_server_has_plaintext_on_disk(ended):
     cluster = ended.cluster
     update, model = ended.auditor.get_update(ended.number, SENDER), ended.auditor.get_model(ended.number)

@@ -52,6 +52,7 @@ def test_round_logs_its_readers_and_not_each_slice(cluster):
     assert max(counts.values()) < SLICE_COUNT / 2
 
 
+@pytest.mark.plaintext("a trainer is refused the update of another")
 def test_refusals_name_the_blob_and_the_owner_of_a_replaced_key(cluster, tmp_path):
     with pytest.raises(RefusedError):
         read_shard(cluster, "member-01", "client", 1, "member-02")

@@ -4,14 +4,17 @@ import json
 
 import pytest
 
-from tests.cluster.harness import ADAPTERS
+from fedvault.adapters.reader import create_spec
+from fedvault.formats.masking import MIN_MASKED_ELEMENT_COUNT
+from tests.cluster.harness import ADAPTERS, PLAINTEXT
 
 CASES = json.loads((ADAPTERS / "cases.json").read_text())
 
 
 @pytest.mark.parametrize("reference", sorted({case["reference"] for case in CASES}))
 def test_family(create_cluster, reference):
-    cluster = create_cluster(model=ADAPTERS / reference)
+    is_maskable = create_spec(ADAPTERS / reference)[0].element_count >= MIN_MASKED_ELEMENT_COUNT
+    cluster = create_cluster(model=ADAPTERS / reference, aggregation={} if is_maskable else PLAINTEXT)
     # Cases with equal tensors share a member, whose second submission is a conflict unless it is equal.
     members, certificates = {}, {}
     for case in CASES:

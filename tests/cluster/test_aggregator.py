@@ -3,6 +3,7 @@
 import os
 import signal
 from functools import partial
+from itertools import product
 
 import pytest
 
@@ -12,7 +13,7 @@ from fedvault.coordination import jobs
 from fedvault.formats.blobs import SEGMENT_ELEMENTS
 from fedvault.local_cluster.bench.usage import list_process_tree, read_peak_memory
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
+from tests.cluster.harness import PRIVACIES, THREE_AGGREGATORS, TIMEOUT, wait_until, write_sliced_layout
 from tests.support.faulty_aggregators import (
     corrupt_first_spilled_slice,
     count_finished_jobs,
@@ -33,17 +34,22 @@ SLICE_COUNT = 7
 SLICE_BYTES = 4 * SEGMENT_ELEMENTS
 
 
+@pytest.fixture(scope="module", params=PRIVACIES)
+def aggregation(request):
+    return THREE_AGGREGATORS | {"privacy": request.param}
+
+
 @pytest.fixture(scope="module")
-def shared_cluster(create_module_cluster, tmp_path_factory):
+def shared_cluster(create_module_cluster, tmp_path_factory, aggregation):
     layout = write_sliced_layout(tmp_path_factory.mktemp("layout"), SLICE_COUNT)
-    return create_module_cluster(layout=layout, rounds=MANUAL_CLOSE)
+    return create_module_cluster(layout=layout, aggregation=aggregation, rounds=MANUAL_CLOSE)
 
 
 @pytest.fixture(scope="module")
-def large_cluster(create_module_cluster, tmp_path_factory):
+def large_cluster(create_module_cluster, tmp_path_factory, aggregation):
     """Its updates exceed 8 MiB."""
     layout = write_sliced_layout(tmp_path_factory.mktemp("layout"), 65)
-    return create_module_cluster(layout=layout, rounds=MANUAL_CLOSE)
+    return create_module_cluster(layout=layout, aggregation=aggregation, rounds=MANUAL_CLOSE)
 
 
 def close_and_hold_round(current, directory, job_type):
@@ -103,11 +109,13 @@ def test_round_survives_a_fault_before_or_after_its_decision(shared_cluster, tmp
 
 @pytest.mark.parametrize("job_type", [jobs.SubmitRecord, jobs.CertifyModel])
 def test_aggregator_that_is_appointed_before_or_after_the_decision_ends_the_round(
-    create_cluster, tmp_path, job_type
+    create_cluster, tmp_path, aggregation, job_type
 ):
     # A new aggregator gets the round's key after a twentieth of the deadline.
     rounds = MANUAL_CLOSE | {"deadline_seconds": 100}
-    cluster = create_cluster(layout=write_sliced_layout(tmp_path, SLICE_COUNT), rounds=rounds)
+    cluster = create_cluster(
+        layout=write_sliced_layout(tmp_path, SLICE_COUNT), aggregation=aggregation, rounds=rounds
+    )
     current = ControlledRound(cluster)
     hold_path = close_and_hold_round(current, tmp_path, job_type)
     execute_proposal(cluster, "--aggregators", "member-02,member-03")
@@ -131,8 +139,15 @@ def test_paused_aggregator_delays_no_model_and_rejoins(large_cluster, tmp_path, 
     pause()
     try:
         current.submit_updates(cluster.members[1:])
-        wait_until(lambda: target == "process" or count_faults(cluster, paused) > fault_count)
-        current.close()
+        # A masked round's model is computed only after its decision.
+        steps = [
+            lambda: wait_until(lambda: target == "process" or count_faults(cluster, paused) > fault_count),
+            current.close,
+        ]
+        for step in (
+            steps[::-1] if cluster.genesis.config.is_masked and target == "ComputePartition" else steps
+        ):
+            step()
         current.check_model()
     finally:
         resume()
@@ -251,6 +266,7 @@ def move_shards(cluster, sources, targets):
 
 
 @pytest.mark.parametrize("is_rolled_back", [False, True])
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_decided_round_waits_for_its_inputs_until_a_rollback(create_cluster, tmp_path, is_rolled_back):
     cluster = create_cluster(layout=write_sliced_layout(tmp_path, SLICE_COUNT), rounds=MANUAL_CLOSE)
     current, names = ControlledRound(cluster), cluster.list_names("aggregator")
@@ -280,6 +296,7 @@ def test_decided_round_waits_for_its_inputs_until_a_rollback(create_cluster, tmp
         current.check_model()
 
 
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_unreadable_input_is_excluded_by_a_ledger_record(cluster):
     with run_faulty(cluster, discard_shards, cluster.list_names("storage"), "member-00"):
         current = ControlledRound(cluster)
@@ -291,12 +308,15 @@ def test_unreadable_input_is_excluded_by_a_ledger_record(cluster):
 
 
 @pytest.mark.parametrize(
-    ("rule", "is_served"), [("clipped_mean", True), ("clipped_mean", False), ("trimmed_mean", False)]
+    ("privacy", "rule", "is_served"),
+    [*product(PRIVACIES, ["clipped_mean"], [True, False]), ("plaintext", "trimmed_mean", False)],
 )
 def test_aggregator_serves_or_drops_an_input_that_was_lost_after_it_read_it(
     create_cluster, tmp_path, rule, is_served
 ):
-    cluster = create_cluster(layout=write_sliced_layout(tmp_path, SLICE_COUNT), aggregation={"rule": rule})
+    cluster = create_cluster(
+        layout=write_sliced_layout(tmp_path, SLICE_COUNT), aggregation=THREE_AGGREGATORS | {"rule": rule}
+    )
     current, nodes = ControlledRound(cluster), cluster.list_names("storage")
     early, late, stopped = cluster.list_names("aggregator")
     cluster.kill(late, stopped)
@@ -319,6 +339,7 @@ def test_aggregator_serves_or_drops_an_input_that_was_lost_after_it_read_it(
 
 
 @pytest.mark.parametrize("rule", ["mean", "trimmed_mean"])
+@pytest.mark.plaintext("these rules cannot be masked")
 def test_rule_matches_its_definition(create_cluster, tmp_path, rule):
     layout = write_sliced_layout(tmp_path, 10)
     cluster = create_cluster(layout=layout, aggregation={"rule": rule}, rounds=MANUAL_CLOSE)
@@ -333,8 +354,12 @@ def test_rule_matches_its_definition(create_cluster, tmp_path, rule):
         assert {item.clip_factor for item in model.manifest.inputs} == {1.0}
 
 
-def test_round_with_too_few_usable_inputs_has_no_model_and_keeps_the_parent(large_cluster):
-    cluster, current = large_cluster, ControlledRound(large_cluster)
+def test_round_with_too_few_usable_inputs_has_no_model_and_keeps_the_parent(
+    create_cluster, aggregation, tmp_path
+):
+    layout = write_sliced_layout(tmp_path, 65)
+    cluster = create_cluster(layout=layout, aggregation=aggregation, rounds=MANUAL_CLOSE)
+    current = ControlledRound(cluster)
     current.scale_update("member-00", 1e9)
     current.submit_updates(cluster.members[:3], skip_checks=True)
     current.close()
@@ -342,7 +367,8 @@ def test_round_with_too_few_usable_inputs_has_no_model_and_keeps_the_parent(larg
         current.auditor.wait_for_model(current.number, timeout=TIMEOUT)
     state = current.auditor.get_round(current.number)
     assert (state.state, state.model) == ("ended", None)
-    assert [(item.member, item.reason) for item in state.excluded] == [("member-00", "out_of_range")]
+    reason = "over_bound" if cluster.genesis.config.is_masked else "out_of_range"
+    assert [(item.member, item.reason) for item in state.excluded] == [("member-00", reason)]
     later = ControlledRound(cluster)
     assert (later.number, later.parent.fingerprint) == (current.number + 1, current.parent.fingerprint)
     later.updates["member-01"] = current.updates["member-01"]

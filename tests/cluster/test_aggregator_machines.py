@@ -8,14 +8,16 @@ import pytest
 
 from fedvault.aggregation.partitions import plan_partitions
 from tests.cluster.governance_support import execute_proposal, read_head
-from tests.cluster.harness import run_cli, wait_until, write_small_layout
+from tests.cluster.harness import THREE_AGGREGATORS, run_cli, wait_until, write_small_layout
 from tests.cluster.monitoring_support import fetch, fetch_metrics, run_doctor, run_monitor
 
 OWNER, MACHINE = "member-03", "member-03-aggregator-1"
 
 
 def test_rounds_continue_while_a_machine_is_added_and_removed(create_cluster, tmp_path):
-    cluster = create_cluster(layout=write_small_layout(tmp_path, column_count=2**16))
+    cluster = create_cluster(
+        layout=write_small_layout(tmp_path, column_count=2**16), aggregation=THREE_AGGREGATORS
+    )
     address = f"127.0.0.1:{cluster.spare_ports[0]}"
     execute_proposal(
         cluster, "--aggregators", "members", "--add-machine", OWNER, address, "--link-mbit", OWNER, 4000

@@ -8,7 +8,7 @@ from fedvault.formats.requests import GetStatus
 from fedvault.services.aggregator import service
 from fedvault.services.aggregator.workspace import ModelSlice
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import wait_until, write_sliced_layout
+from tests.cluster.harness import THREE_AGGREGATORS, wait_until, write_sliced_layout
 from tests.support.faulty_servers import start_faulty, wrap_method
 
 SLICE_COUNT = 7
@@ -29,7 +29,7 @@ def count_retained_slices():
 
 def test_aggregator_keeps_only_the_latest_model_of_a_running_task(create_cluster, tmp_path):
     layout = write_sliced_layout(tmp_path, SLICE_COUNT)
-    cluster = create_cluster(layout=layout)
+    cluster = create_cluster(layout=layout, aggregation=THREE_AGGREGATORS)
     name, stopped, _ = cluster.list_names("aggregator")
     # Without the third aggregator, each model needs all slices from this one.
     cluster.kill(stopped)

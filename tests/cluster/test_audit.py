@@ -13,6 +13,10 @@ from fedvault.adapters.payload import PayloadLayout
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.support import independent_verifier
 
+pytestmark = pytest.mark.plaintext(
+    "its rounds have non-finite updates; test_masked_audit.py has the masked cases"
+)
+
 
 def submit_update(cluster, member, round_number, scale=None):
     tensors = cluster.create_update(member, round_number)

@@ -8,7 +8,7 @@ from fedvault import RefusedError
 from fedvault.audit.verify import verify_export
 from fedvault.home.trusted_epochs import TRUSTED_EPOCH_FILE_NAME
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli
+from tests.cluster.harness import PRIVACIES, SMALL_MODEL, TIMEOUT, run_cli
 from tests.support import faulty_aggregators
 from tests.support.faulty_rounds import ControlledRound
 from tests.support.faulty_servers import run_faulty
@@ -82,7 +82,8 @@ def test_watch_that_is_a_round_behind_confirms_no_false_exclusion(cluster):
     assert "an update that was excluded as unreadable is readable" in warnings
 
 
-def test_commands_that_read_payloads_select_another_task(create_cluster, tmp_path):
+@pytest.mark.parametrize("privacy", PRIVACIES)
+def test_commands_that_read_payloads_select_another_task(create_cluster, tmp_path, privacy):
     cluster = create_cluster()
     execute_proposal(cluster, "--create-task", "other", "--model", SMALL_MODEL)
     cluster.run_round(task="other")
@@ -91,10 +92,11 @@ def test_commands_that_read_payloads_select_another_task(create_cluster, tmp_pat
     assert verify_export(tmp_path / "bundle", cluster.genesis).task == "other"
     report = cluster.run_cli("audit", "suspects", *selection)
     assert sorted(item["member"] for item in report["suspects"] + report["others"]) == cluster.members
-    assert (
-        cluster.run_cli("audit", "suspects", *selection, home=MEMBER, expected_status=3)["error"]
-        == "unauthorized"
-    )
+    if privacy == "masked":
+        assert cluster.run_cli("audit", "suspects", *selection, home=MEMBER) == report
+    else:
+        refusal = cluster.run_cli("audit", "suspects", *selection, home=MEMBER, expected_status=3)
+        assert refusal["error"] == "unauthorized"
 
 
 def test_rollback_of_a_finished_task_does_not_change_the_model_of_an_earlier_time(create_cluster):

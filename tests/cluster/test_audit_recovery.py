@@ -9,11 +9,12 @@ from tests.support.faulty_servers import run_faulty
 from tests.support.storage import get_shard_root, list_shard_copies
 
 
-@pytest.fixture(scope="module")
-def cluster(create_module_cluster):
-    """Models 1, 2 and 4 have no shard. Round 2 and later ones are trimmed, and model 4 is wrong."""
-    cluster = create_module_cluster()
-    execute_proposal(cluster, "--set", "rule", "trimmed_mean")
+@pytest.fixture(scope="module", params=[("masked", "clipped_mean"), ("plaintext", "trimmed_mean")], ids=str)
+def cluster(create_module_cluster, request):
+    """Models 1, 2 and 4 have no shard. Round 2 and later ones have another rule, and model 4 is wrong."""
+    privacy, rule = request.param
+    cluster = create_module_cluster(aggregation={"privacy": privacy})
+    execute_proposal(cluster, "--set", "rule", rule)
     for _ in range(3):
         cluster.run_round()
     with run_faulty(cluster, faulty_aggregators.attest_wrong_model, cluster.list_names("aggregator")):

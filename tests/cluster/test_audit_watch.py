@@ -107,6 +107,7 @@ def test_wrong_model_of_three_aggregators_is_disputed_before_the_next_round_ends
 
 
 @pytest.mark.parametrize("reason", ["non_finite", "corrupt_payload"])
+@pytest.mark.plaintext("it forges or reads a readable update")
 def test_false_exclusion_by_three_aggregators_is_disputed(cluster, reason):
     colluders = cluster.list_names("aggregator")[:3]
     with run_faulty(cluster, behaviors.exclude_valid_input, colluders, MEMBERS[-1], reason):
@@ -154,6 +155,7 @@ def test_false_exclusion_as_unreadable_is_not_confirmed_and_alerts_every_member(
     assert list_alerts(MEMBERS[0]) == []
 
 
+@pytest.mark.plaintext("it forges or reads a readable update")
 def test_true_exclusion_of_a_corrupt_payload_is_verified(cluster):
     # A later test's task starts from model 0, so its members must be able to read their updates of round 1.
     cluster.run_round()

@@ -23,6 +23,8 @@ from tests.cluster.harness import wait_until, write_small_layout
 from tests.support import faulty_aggregators
 from tests.support.faulty_servers import run_faulty
 
+pytestmark = pytest.mark.plaintext("it replays trimmed_mean and the plaintext clipping")
+
 
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster, tmp_path_factory):

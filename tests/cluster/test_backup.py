@@ -4,12 +4,14 @@ import os
 import re
 import shutil
 import subprocess
+from functools import partial
 
 import pytest
 
 from fedvault import Client, FedvaultError
 from fedvault.home.key_files import PASSPHRASE_FILE_VARIABLE
-from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.governance_support import execute_proposal
+from tests.cluster.harness import PRIVACIES, TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import DOCS, open_runbook
 
 MEMBER = "member-01"
@@ -41,7 +43,8 @@ def test_doctor_tells_a_backup_without_a_genesis_to_copy_one(tmp_path):
     assert fix.startswith("Copy genesis.json") and "first start only" in fix
 
 
-def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("privacy", PRIVACIES)
+def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch, privacy):
     home, names = cluster.get_home(MEMBER), cluster.list_names(member=MEMBER)
     (tmp_path / "passphrase").write_text("correct horse")
     monkeypatch.setenv(PASSPHRASE_FILE_VARIABLE, str(tmp_path / "passphrase"))
@@ -55,8 +58,10 @@ def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
     def run_round():
         """The member's client must not outlive its home, in which it writes."""
         with Client(home) as client:
-            number = client.get_model(timeout=TIMEOUT).next_round
-            client.submit_update(cluster.create_update(MEMBER, number), number, timeout=TIMEOUT)
+            parent = client.get_model(timeout=TIMEOUT)
+            client.submit_update(
+                cluster.create_update(MEMBER, parent.next_round), parent=parent, timeout=TIMEOUT
+            )
             return cluster.run_round([name for name in cluster.members if name != MEMBER])
 
     cluster.run_cli("keys", "encrypt", home=MEMBER)
@@ -90,6 +95,9 @@ def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
         cluster.start(*names)
         wait_until(lambda: runbook.run("doctor", expected_status=None)["ok"])
 
+    if privacy == "masked":
+        # The open round pins the decryption key that the backup lacks.
+        execute_proposal(cluster, "--rollback", 2)
     # A new aggregator key gets the group keys of the next round. That one needs both restored servers.
     run_round()
     cluster.kill("member-02-validator", "member-02-aggregator")
@@ -97,5 +105,9 @@ def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch):
     assert cluster.get_client().list_evidence() == []
     with Client(home) as client:
         assert client.get_update(1, MEMBER, timeout=TIMEOUT).round_number == 1
-        with pytest.raises(FedvaultError, match=r"no secret in .*decryption\.key opens"):
-            client.get_update(2, MEMBER, timeout=TIMEOUT)
+        read_update = client.open_update if privacy == "masked" else partial(client.get_update, member=MEMBER)
+        assert read_update(1, timeout=TIMEOUT).tensors
+        with pytest.raises(
+            FedvaultError, match=r"no secret in .*decryption\.key opens|key that the round pins"
+        ):
+            read_update(2, timeout=TIMEOUT)

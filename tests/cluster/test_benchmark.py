@@ -233,6 +233,7 @@ def test_masked_check_refuses_a_model_with_one_other_update(create_cluster):
         fetch_checked_model(auditor, parent, PLAIN_TRAFFIC, TIMEOUT)
 
 
+@pytest.mark.plaintext("it checks the plaintext clipping")
 def test_check_refuses_a_model_of_other_updates(cluster):
     auditor, traffic = cluster.get_client(), Traffic(revocation_count=0)
     parent = auditor.get_model()

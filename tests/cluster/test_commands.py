@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 from fedvault import Client
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.harness import ADAPTERS, SMALL_MODEL, run_cli
@@ -11,6 +13,7 @@ EARLIER_CHECKPOINT = ADAPTERS / "llama_f32" / "trainer_output" / "checkpoint-2"
 DIVERGED = ADAPTERS / "llama_f32" / "diverged"
 
 
+@pytest.mark.plaintext("a round excludes a non-finite update")
 def test_round_through_the_commands(create_cluster, tmp_path):
     cluster = create_cluster(5)
     sender, revoker, diverged, *others = cluster.members

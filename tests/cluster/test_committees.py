@@ -1,10 +1,12 @@
 """Rounds with more aggregators than one committee, and with aggregators of several machines."""
 
+from dataclasses import replace
+
 import pytest
 
 from fedvault.aggregation.partitions import plan_partitions
 from tests.cluster.governance_support import execute_proposal, read_head
-from tests.cluster.harness import write_sliced_layout
+from tests.cluster.harness import PRIVACIES, write_sliced_layout
 from tests.support.faulty_aggregators import (
     limit_slice_memory,
     report_measurements_only,
@@ -84,6 +86,7 @@ def test_committee_grows_although_a_liar_shows_its_working_members_an_agreement(
     check_overdue_round(current)
 
 
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_model_is_independent_of_machines_and_link_rates(create_cluster, tmp_path):
     members = [
         {"name": f"member-{index:02}", "aggregator_machines": machine_count, "link_mbit": link_mbit}
@@ -105,6 +108,10 @@ def test_model_is_independent_of_machines_and_link_rates(create_cluster, tmp_pat
         plan_partitions(genesis, genesis.config)
     )
     second = ControlledRound(cluster)
-    second.updates = first.updates
+    second.updates, cluster.scaled_members = first.updates, first_cluster.scaled_members
     model = second.finish()
-    assert (model.fingerprint, model.manifest.inputs) == (expected.fingerprint, expected.manifest.inputs)
+    assert model.fingerprint == expected.fingerprint
+    for actual, item in zip(model.manifest.inputs, expected.manifest.inputs, strict=True):
+        # Another consortium has other masks.
+        assert replace(actual, fingerprint=item.fingerprint) == item
+        assert (actual.fingerprint == item.fingerprint) == (not genesis.config.is_masked)

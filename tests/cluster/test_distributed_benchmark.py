@@ -78,7 +78,7 @@ def test_masked_rounds_have_an_inspector_on_its_own_host(run_rounds, tmp_path):
 
 def test_config_overrides_the_defaults_and_a_hosts_description(tmp_path):
     (config := tmp_path / "consortium.toml").write_text(
-        'rounds.min_updates = 2\n[[members]]\nname = "member-01"\nregion = "north"\nroles = ["trainer"]\n'
+        'rounds.min_updates = 4\n[[members]]\nname = "member-01"\nregion = "north"\nroles = ["trainer"]\n'
     )
     layout, member_hosts = write_small_layout(tmp_path), {f"member-{index:02}": index for index in range(5)}
     options = SimpleNamespace(
@@ -95,7 +95,7 @@ def test_config_overrides_the_defaults_and_a_hosts_description(tmp_path):
     found_consortium(options, descriptions, member_hosts, directory)
     founded = Home(ClusterDirectory(directory).auditor_home).genesis.config
     member = founded.members[1]
-    assert (founded.rounds.min_updates, member.region, member.validator) == (2, "north", None)
+    assert (founded.rounds.min_updates, member.region, member.validator) == (4, "north", None)
 
 
 def test_failure_of_one_host_stops_all_and_deletes_their_data(run_rounds, tmp_path):

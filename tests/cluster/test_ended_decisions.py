@@ -73,6 +73,7 @@ def test_rounds_continue_after_the_aggregators_of_a_decided_round_are_replaced(c
     check_next_round(cluster, tmp_path, update)
 
 
+@pytest.mark.plaintext("it copies the tensors of an update")
 def test_exact_copy_of_another_members_update_is_refused_and_a_changed_one_is_saved(cluster):
     model, client = cluster.run_round(), cluster.get_client(MEMBER)
     copy = cluster.get_client().get_update(1, LOST_MEMBER).tensors

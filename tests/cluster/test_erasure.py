@@ -7,7 +7,7 @@ import pytest
 from fedvault import RefusedError
 from fedvault.local_cluster.synthetic import generate_update
 from tests.cluster.governance_support import approve_proposal, execute_proposal, read_head
-from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import PRIVACIES, SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.support.faulty_rounds import ControlledRound
 from tests.support.interrupted_submissions import submit_until_reserved
@@ -142,8 +142,9 @@ def test_update_of_a_finished_task_is_erased(cluster):
         client.get_update(1, SENDER)
 
 
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_erasure_reaches_an_upload_of_the_open_round_also_on_nodes_that_have_lost_their_database(
-    create_cluster,
+    create_cluster, privacy
 ):
     cluster = create_cluster(allow_erasure=True)
     first, names = ControlledRound(cluster), cluster.list_names("storage")
@@ -171,6 +172,12 @@ def test_erasure_reaches_an_upload_of_the_open_round_also_on_nodes_that_have_los
     cluster.start(*holders[:2])
 
     execute_proposal(cluster, "--erase", first.number, SENDER)
+    if privacy == "masked":
+        # Other masks give the upload another fingerprint, so it is erased only when its round ends.
+        assert all(path.exists() for path in other_uploads)
+        execute_proposal(cluster, "--rollback", first.parent.round_number)
+        wait_until(lambda: not list_shard_copies(cluster, erased_root))
+        return
     wait_until(lambda: not any(path.exists() for path in erased_uploads))
     # Only a late hedged upload can remain. It has the name of an erased file, but is not in a trash.
     assert not [path for path in list_shard_copies(cluster, erased_root) if "trash" in path.parts]

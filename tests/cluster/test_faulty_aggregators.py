@@ -5,16 +5,17 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fedvault import Client
-from tests.cluster.harness import wait_until, write_sliced_layout
+from tests.cluster.harness import PRIVACIES, wait_until, write_sliced_layout
 from tests.support import faulty_aggregators as behaviors
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
 from tests.support.faulty_servers import count_faults, run_faulty
 
 
-@pytest.fixture(scope="module")
-def shared_cluster(create_module_cluster, tmp_path_factory):
+@pytest.fixture(scope="module", params=PRIVACIES)
+def shared_cluster(create_module_cluster, tmp_path_factory, request):
     layout = write_sliced_layout(tmp_path_factory.mktemp("layout"), 11)
     aggregation = {"aggregators": [f"member-{index:02}" for index in range(5)], "threshold": 3}
+    aggregation["privacy"] = request.param
     return create_module_cluster(
         5, layout=layout, aggregation=aggregation, rounds=MANUAL_CLOSE | {"min_updates": 3}
     )

@@ -3,25 +3,25 @@
 import pytest
 
 from fedvault import Client
-from tests.cluster.harness import TIMEOUT, write_sliced_layout
+from tests.cluster.harness import PRIVACIES, write_sliced_layout
 from tests.support import faulty_aggregators as aggregators
 from tests.support import faulty_storage as nodes
 from tests.support import faulty_validators as validators
-from tests.support.faulty_rounds import ControlledRound, flatten_tensors
+from tests.support.faulty_rounds import ControlledRound
 from tests.support.faulty_servers import run_faulty
 
 MEMBERS = [f"member-{index:02}" for index in range(7)]
 FAULTY_MEMBERS = MEMBERS[:2]
 
 
-@pytest.fixture(scope="module")
-def cluster(create_module_cluster, tmp_path_factory):
+@pytest.fixture(scope="module", params=PRIVACIES)
+def cluster(create_module_cluster, tmp_path_factory, request):
     """Every node holds a shard of every blob."""
     return create_module_cluster(
         [{"name": name, "region": f"region-{name}", "storage_nodes": 2} for name in MEMBERS],
         storage={"data_shards": 10, "parity_shards": 4},
         layout=write_sliced_layout(tmp_path_factory.mktemp("layout"), 11),
-        aggregation={"aggregators": MEMBERS[:5], "threshold": 3},
+        aggregation={"aggregators": MEMBERS[:5], "threshold": 3, "privacy": request.param},
     )
 
 
@@ -52,8 +52,8 @@ def test_correct_model_is_certified_and_confirmed(
         current.check_model()
         with Client(cluster.get_home()) as client:
             for member in MEMBERS:
-                tensors = client.get_update(current.number, member, timeout=TIMEOUT).tensors
-                assert (flatten_tensors(tensors) == flatten_tensors(current.updates[member])).all()
+                expected = cluster.compute_adapter_fingerprint(current.updates[member])
+                assert cluster.read_adapter_fingerprint(current.number, member, client) == expected
         cluster.run_cli("audit", "watch", "--once", "--first-round", current.number)
     assert [item.result for item in current.auditor.get_round(current.number).audits] == ["confirmed"]
     assert current.list_evidence() == []

@@ -9,16 +9,18 @@ from contextlib import ExitStack, contextmanager
 import pytest
 
 from fedvault import Client, RefusedError
+from fedvault.adapters.reader import build_payload
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.coordination import jobs
+from fedvault.shards.fingerprints import compute_fingerprint
 from fedvault.transfers.model_routes import ModelRoutes
 from tests.cluster.governance_support import execute_proposal, read_head, read_shard
-from tests.cluster.harness import TIMEOUT, wait_until, write_small_layout
+from tests.cluster.harness import SMALL_MODEL, TIMEOUT, wait_until, write_small_layout
 from tests.cluster.task_support import create_task
 from tests.support import faulty_aggregators as aggregators
 from tests.support import faulty_storage as nodes
 from tests.support import faulty_validators as validators
-from tests.support.faulty_rounds import ControlledRound, flatten_tensors
+from tests.support.faulty_rounds import ControlledRound
 from tests.support.faulty_servers import count_faults, run_faulty, spawn_faulty, start_faulty
 from tests.support.storage import (
     get_owner,
@@ -56,8 +58,8 @@ def run_coalition(cluster, **behaviors):
 def check_updates(cluster, current, members):
     with Client(cluster.get_home(), task=current.task) as client:
         for member in members:
-            tensors = client.get_update(current.number, member, timeout=TIMEOUT).tensors
-            assert (flatten_tensors(tensors) == flatten_tensors(current.updates[member])).all()
+            expected = compute_fingerprint(build_payload(current.updates[member], current.parent.spec))
+            assert cluster.read_adapter_fingerprint(current.number, member, client) == expected.hex()
 
 
 def check_history(cluster, current, members):
@@ -157,7 +159,7 @@ def test_committee_grows_and_faulty_members_are_removed(create_cluster):
         spawn_faulty(cluster, aggregators.shorten_absence_delays, cluster.list_names(role), [])
     cluster.start()
     participants, sender, down_name = MEMBERS[:6], MEMBERS[3], f"{MEMBERS[2]}-aggregator"
-    create_task(cluster, "second", *repeat_option("--participant", participants))
+    create_task(cluster, "second", *repeat_option("--participant", participants), model=SMALL_MODEL)
     (partition,) = plan_partitions(cluster.genesis, read_head(cluster).config.for_task("second"))
     assert partition.organizations == set(MEMBERS[:5])
     current = ControlledRound(cluster, "second")

@@ -19,6 +19,10 @@ from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
 from tests.support.faulty_servers import count_faults, run_faulty, start_faulty
 from tests.support.faulty_storage import stall_reads
 
+pytestmark = pytest.mark.plaintext(
+    "the crafted statements are plaintext; test_masked_attacks.py has the masked ones"
+)
+
 SENDER, COMPETITOR = "member-00", "member-01"
 OTHERS = ["member-01", "member-02", "member-03"]
 SLICE_COUNT = 7

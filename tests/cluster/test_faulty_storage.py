@@ -5,7 +5,7 @@ import pytest
 from fedvault import Client, IntegrityError
 from tests.cluster.harness import TIMEOUT, write_small_layout
 from tests.support import faulty_storage as behaviors
-from tests.support.faulty_rounds import ControlledRound, flatten_tensors
+from tests.support.faulty_rounds import ControlledRound
 from tests.support.faulty_servers import count_faults, run_faulty
 from tests.support.storage import locate_shards
 
@@ -24,8 +24,8 @@ def check_reads(current, model):
         assert client.get_model(current.number, timeout=TIMEOUT).payload == model.payload
     for member in current.cluster.members:
         with Client(current.cluster.get_home()) as client:
-            tensors = client.get_update(current.number, member, timeout=TIMEOUT).tensors
-            assert (flatten_tensors(tensors) == flatten_tensors(current.updates[member])).all()
+            expected = current.cluster.compute_adapter_fingerprint(current.updates[member])
+            assert current.cluster.read_adapter_fingerprint(current.number, member, client) == expected
 
 
 @pytest.mark.parametrize(

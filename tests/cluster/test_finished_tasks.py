@@ -25,13 +25,18 @@ from tests.cluster.governance_support import (
     approve_proposal,
     create_newcomer,
     execute_proposal,
-    list_privacy_options,
     read_head,
     submit_shares,
 )
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until, write_small_layout
 from tests.cluster.runbooks import open_runbook
-from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
+from tests.cluster.task_support import (
+    OUTSIDER,
+    PARTICIPANT_OPTIONS,
+    PARTICIPANTS,
+    create_task,
+    list_task_options,
+)
 from tests.support.storage import call_endpoint, call_node
 
 SENDER, AUDITOR, NEW_AUDITOR = PARTICIPANTS[1], "auditor-0", "auditor-1"
@@ -54,7 +59,7 @@ def withdraw_final_model(cluster, task, successor, output_directory):
         "50": 2,
         "49": 1,
         "west": SENDER,
-        "north": [*PARTICIPANT_OPTIONS[1:], *list_privacy_options(cluster)],
+        "north": [*PARTICIPANT_OPTIONS[1:], *list_task_options(cluster)],
     }
     with open_runbook(cluster, "A finished task's model is wrong", replacements, SENDER) as runbook:
         index = approve_proposal(cluster, runbook.run("governance propose --task"))["executed_index"]
@@ -260,7 +265,7 @@ def test_reinstated_auditor_reads_no_withheld_task_although_it_has_its_keys(clus
         call_node(cluster, (AUDITOR, "client"), read, bytes, holder)
     with pytest.raises(RefusedError, match=f"--approve-auditor {AUDITOR}"):
         client.get_update(1, SENDER, timeout=TIMEOUT)
-    assert cluster.get_client(AUDITOR).get_update(1, SENDER, timeout=TIMEOUT).tensors
+    assert cluster.get_client(AUDITOR).get_update(1, SENDER, timeout=TIMEOUT).payload
 
     # It does not count as an auditor that reads every round.
     fixes = [item["fix"] for item in get_history_findings(cluster, AUDITOR)]

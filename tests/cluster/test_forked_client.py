@@ -122,7 +122,9 @@ def test_relative_home_outlasts_a_change_of_directory(cluster, tmp_path):
     assert not list(tmp_path.iterdir())
 
 
-def test_tensors_that_were_changed_in_place_are_not_saved_as_certified(cluster, tmp_path):
+@pytest.mark.plaintext("only a readable update has tensors")
+def test_tensors_that_were_changed_in_place_are_not_saved_as_certified(create_cluster, tmp_path):
+    cluster = create_cluster()
     client = cluster.get_client("member-02")
     client.submit_update(cluster.create_update("member-02", 1), 1)
     for result in (client.get_model(0), client.get_update(1, "member-02")):

@@ -29,6 +29,7 @@ def start_command(stack, *arguments):
     stack.callback(process.kill)
 
 
+@pytest.mark.plaintext("it sets rules that cannot be masked")
 def test_proposal_commands(cluster):
     def run(*arguments, home="member-00", expected_status=0):
         return cluster.run_cli("governance", *arguments, home=home, expected_status=expected_status)

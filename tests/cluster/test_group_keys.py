@@ -25,7 +25,7 @@ from tests.cluster.governance_support import (
     read_head,
     submit_shares,
 )
-from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.harness import THREE_AGGREGATORS, TIMEOUT, wait_until
 from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
 
@@ -50,7 +50,8 @@ def list_history_findings(cluster, name):
     return [item for item in findings if item["check"] == "history"]
 
 
-def test_lying_aggregator_gets_only_a_generation_confirmed_that_every_reader_opens(cluster):
+def test_lying_aggregator_gets_only_a_generation_confirmed_that_every_reader_opens(create_cluster):
+    cluster = create_cluster(aggregation=THREE_AGGREGATORS)
     liar, honest, stopped = cluster.genesis.config.aggregators
     cluster.kill(f"{liar}-aggregator", f"{stopped}-aggregator")
     cluster.run_cli("keys", "rotate", "decryption", home=liar)
@@ -86,7 +87,8 @@ def test_lying_aggregator_gets_only_a_generation_confirmed_that_every_reader_ope
     assert cluster.get_client().list_evidence() == []
 
 
-def test_aggregator_confirms_no_generation_with_a_wrong_round_key(cluster):
+def test_aggregator_confirms_no_generation_with_a_wrong_round_key(create_cluster):
+    cluster = create_cluster(aggregation=THREE_AGGREGATORS)
     liar, honest, stopped = cluster.genesis.config.aggregators
     cluster.kill(f"{liar}-aggregator", f"{stopped}-aggregator")
     cluster.run_cli("keys", "rotate", "aggregator-decryption", home=liar)
@@ -160,6 +162,7 @@ def test_new_auditor_reads_despite_invalid_shares(cluster):
     assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 3, home="auditor-1")["matches"]
 
 
+@pytest.mark.plaintext("only plaintext updates have the key of `updates`")
 def test_round_after_a_rollback_waits_for_keys_that_the_former_aggregator_lacks(cluster):
     cluster.run_round()
     former, *others = cluster.genesis.config.aggregators
@@ -184,7 +187,7 @@ def test_round_after_a_rollback_waits_for_keys_that_the_former_aggregator_lacks(
 
 
 def test_history_survives_the_loss_of_its_only_auditor(create_cluster):
-    cluster = create_cluster(rounds={"key_rotation_rounds": 1})
+    cluster = create_cluster(aggregation=THREE_AGGREGATORS, rounds={"key_rotation_rounds": 1})
     for _ in range(3):
         cluster.run_round()
     former = cluster.genesis.config.aggregators[0]
@@ -207,6 +210,7 @@ def test_history_survives_the_loss_of_its_only_auditor(create_cluster):
     assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 3, home="auditor-1")["matches"]
 
 
+@pytest.mark.plaintext("only plaintext updates have the key of `updates`")
 def test_member_without_its_old_secret_is_told_why_its_update_does_not_open(cluster):
     cluster.run_round()
     cluster.run_cli("keys", "rotate", "decryption", home="member-03")

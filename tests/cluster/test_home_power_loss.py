@@ -25,16 +25,18 @@ def test_each_step_of_the_founding_is_durable(tmp_path):
     (config := tmp_path / "consortium.toml").write_text(
         "".join(f'[[members]]\nname = "{x}"\nweight = 1\n' for x in members)
     )
-    public_files = [f"{name}/public.json" for name in (*members, "audit")]
+    public_files = [f"{name}/public.json" for name in (*members, "audit", "notary")]
     steps = [
         *(("member", "--home", x, "--name", x, "--region", x, "--host", f"{x}.example") for x in members),
         ("auditor", "--home", "audit", "--name", "audit"),
+        ("inspector", "--home", "notary", "--name", "notary", "--host", "notary.example"),
         ("draft", *public_files, "--config", config, *model, "--output", "draft.json"),
         ("keys", "draft.json", "--home", "audit", "--output", "proposal.json"),
         *(("approve", "proposal.json", "--home", x, *model, "--output", f"{x}.approval") for x in members),
         ("merge", "proposal.json", *(f"{x}.approval" for x in members), "--output", "genesis.json"),
         ("install", "genesis.json", "--home", "north", *model, "--data-directory", "data/validator"),
         ("install", "genesis.json", "--home", "audit"),
+        ("install", "genesis.json", "--home", "notary"),
     ]
     with LoopVolume(tmp_path / "homes.img") as volume:
         for step in steps:

@@ -9,7 +9,7 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.governance import own_keys
 from fedvault.runtime.tasks import gather_all
 from tests.cluster.governance_support import execute_proposal, read_head, read_shard
-from tests.cluster.harness import TIMEOUT, copy_home, run_cli, wait_until
+from tests.cluster.harness import PRIVACIES, TIMEOUT, copy_home, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 
 
@@ -57,7 +57,8 @@ def test_monitor_key_reads_the_ledger_but_no_blob_and_ends_with_a_suspension(clu
     wait_until(lambda: run_cli("round", "show", *options, expected_status=None).exit_status == 3)
 
 
-def test_one_vote_recovers_a_lost_home(cluster):
+@pytest.mark.parametrize("privacy", PRIVACIES)
+def test_one_vote_recovers_a_lost_home(cluster, privacy):
     cluster.run_round()
     home, names = cluster.get_home("member-03"), cluster.list_names(member="member-03")
     cluster.wipe(*names)
@@ -71,6 +72,11 @@ def test_one_vote_recovers_a_lost_home(cluster):
         missing = [key["name"] for key in runbook.run("keys list") if not key["is_in_home"]]
         runbook.run("keys rotate", {"NAME...": missing})
     cluster.start(*names)
+    if privacy == "masked":
+        # The other members' pair masks of the open round are those of the lost key.
+        with pytest.raises(RefusedError, match="lacks the decryption key that the round pins"):
+            cluster.run_round(["member-03"])
+        execute_proposal(cluster, "--rollback", 1)
     model = cluster.run_round()
     assert len(model.manifest.inputs) == 4
     assert cluster.get_client("member-03").get_model().fingerprint == model.fingerprint

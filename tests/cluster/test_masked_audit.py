@@ -185,6 +185,7 @@ def test_masked_update_is_served_only_to_its_tasks_participants_and_auditors(cre
     assert cluster.get_client("member-03", "second").get_update(number, "member-00").payload == expected
 
 
+@pytest.mark.plaintext("it masks an existing task")
 def test_participant_reads_no_plaintext_update_of_a_task_that_became_masked(create_cluster):
     """The nodes restart, so they take the first masked round from their databases."""
     cluster = create_cluster(aggregation={"inspectors": ["inspector-0"]})

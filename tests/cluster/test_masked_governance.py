@@ -55,6 +55,7 @@ def prepare_inspector(stack, cluster, runbook, name, port):
     return home / "public.json", start_server
 
 
+@pytest.mark.plaintext("it masks an existing task")
 def test_proposal_admits_inspectors_and_masks_the_task_from_its_next_round(cluster, tmp_path):
     result = propose_changes(cluster, "--privacy", "masked", expected_status=2)
     assert 'privacy = "plaintext"' in result.stderr

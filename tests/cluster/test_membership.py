@@ -14,7 +14,7 @@ from tests.cluster.governance_support import (
     read_head,
     read_shard,
 )
-from tests.cluster.harness import run_cli, wait_until
+from tests.cluster.harness import THREE_AGGREGATORS, run_cli, wait_until
 
 
 def list_inputs(model):
@@ -103,7 +103,7 @@ def rotate_every_key(cluster, trainers):
 
 
 def test_consortium_changes_while_rounds_run(create_cluster, tmp_path):
-    cluster = create_cluster(7)
+    cluster = create_cluster(7, aggregation=THREE_AGGREGATORS)
     with Trainers(cluster) as trainers:
         trainers.wait_for_rounds(1)
         add_member(cluster, trainers)

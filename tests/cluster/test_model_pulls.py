@@ -24,6 +24,8 @@ from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.crafted_blobs import NODE, SENDER, EncodedBlob, call_node, get_error_code, list_round_files
 from tests.support.storage import get_endpoint, load_key
 
+pytestmark = pytest.mark.plaintext("the crafted manifests are those of plaintext rounds")
+
 
 class FakeAggregators:
     """Servers on the addresses of the cluster's aggregators, which reply with `await read(name, request)`."""

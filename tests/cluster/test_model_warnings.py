@@ -117,6 +117,7 @@ def test_revocation_reaches_the_later_round_that_used_the_update_until_it_is_ann
     assert client.get_model().revoked_inputs == []
 
 
+@pytest.mark.plaintext("a round excludes a non-finite update")
 def test_member_learns_that_its_update_was_clipped_excluded_or_rolled_back(cluster, caplog):
     clients, parent = list(map(cluster.get_client, cluster.members)), cluster.run_round()
     for client, offset in zip(clients, (1e-3, 2e-3, 1.0, float("nan")), strict=True):

@@ -143,6 +143,7 @@ def test_disk_faults_and_unreachable_servers_are_found(cluster, url, expect, tmp
             assert cluster.run_cli("storage", "status", expected_status=1)["unreadable_count"] > 0
 
 
+@pytest.mark.plaintext("only in plaintext is a new aggregator a new reader")
 def test_key_changes_readers_and_suspension_are_reported(cluster, url, expect, tmp_path):
     thief_home = copy_home(cluster.get_home(MEMBER), tmp_path / "thief")
     run_cli("keys", "rotate", "submit", "--home", thief_home)

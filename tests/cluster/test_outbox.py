@@ -92,7 +92,7 @@ def test_damaged_outbox_file_is_replaced_and_never_sent(cluster):
         assert client.finish_update(parent, timeout=TIMEOUT) is None and not path.exists()
     path.write_bytes(data[:-4] + bytes(4))
     certificate = client.submit_update(second, 1, timeout=TIMEOUT)
-    assert certificate.fingerprint == compute_fingerprint(get_payload(cluster, second)).hex()
+    assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, second))
 
 
 def test_pending_update_that_is_refused_yields_the_round(cluster):
@@ -103,7 +103,7 @@ def test_pending_update_that_is_refused_yields_the_round(cluster):
     submit_until_uploaded(client, first, parent=parent)
     client.revoke_update(1, "test", timeout=TIMEOUT)
     certificate = client.submit_update(second, parent=parent, timeout=TIMEOUT)
-    assert certificate.fingerprint == compute_fingerprint(get_payload(cluster, second)).hex()
+    assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, second))
 
 
 def test_refusal_removes_only_the_refused_update_from_the_outbox(cluster):
@@ -121,7 +121,7 @@ def test_refusal_removes_only_the_refused_update_from_the_outbox(cluster):
     ):
         client.submit_update(first, 1, timeout=TIMEOUT)
     certificate = client.submit_update(second, 1, timeout=TIMEOUT)
-    assert certificate.fingerprint == compute_fingerprint(get_payload(cluster, second)).hex()
+    assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, second))
 
 
 def test_simultaneous_calls_with_different_adapters_save_one_of_them(cluster):
@@ -167,7 +167,9 @@ def test_power_loss_after_the_signature_loses_no_record_of_the_update(tmp_path):
         assert read_records() == expected and len(expected) == 5
         with Client(home) as client:
             certificate = client.finish_update(parent, timeout=TIMEOUT)
-        assert certificate.fingerprint == compute_fingerprint(get_payload(cluster, update)).hex()
+        assert get_certified_adapter(cluster, certificate) == compute_fingerprint(
+            get_payload(cluster, update)
+        )
 
 
 @pytest.mark.parametrize("name", ["outbox", "sketches", "signed"])
@@ -216,6 +218,7 @@ def test_stale_head_does_not_select_an_ended_round_of_the_same_parent(create_clu
 
 
 @pytest.mark.parametrize("dtype", ["float32", "float16", "bfloat16"])
+@pytest.mark.plaintext("only the plaintext arithmetic has a range")
 def test_update_that_would_be_excluded_as_out_of_range_is_refused(create_cluster, tmp_path, dtype):
     layout = write_small_layout(tmp_path)
     layout.write_text(layout.read_text().replace("float32", dtype))
@@ -239,6 +242,7 @@ def get_training_directory(cluster):
     return directory
 
 
+@pytest.mark.plaintext("release 0.3 had no masks")
 def test_kept_update_of_release_0_3_is_submitted(cluster):
     client, directory = cluster.get_client(MEMBER), get_training_directory(cluster)
     parent, payload = client.get_model(), get_payload(cluster, cluster.create_update(MEMBER, 1))
@@ -251,6 +255,7 @@ def test_kept_update_of_release_0_3_is_submitted(cluster):
 
 
 @pytest.mark.parametrize("event", ["none", "damage", "other_parent", "release_0_2", "unsigned_0_2"])
+@pytest.mark.plaintext("release 0.3 had no masks")
 def test_integrations_pending_directory_is_submitted_only_if_it_is_intact(cluster, event):
     client, directory = cluster.get_client(MEMBER), cluster.get_home(MEMBER) / "pending-updates"
     parent, update = client.get_model(), cluster.create_update(MEMBER, 1)
@@ -274,6 +279,7 @@ def test_integrations_pending_directory_is_submitted_only_if_it_is_intact(cluste
     assert (certificate and certificate.fingerprint) == expected and not directory.exists()
 
 
+@pytest.mark.plaintext("release 0.3 had no masks")
 def test_request_record_of_release_0_3_still_prevents_a_second_signature(cluster):
     client, signed = cluster.get_client(MEMBER), cluster.get_home(MEMBER) / "signed"
     parent, update = client.get_model(), cluster.create_update(MEMBER, 1)
@@ -285,6 +291,7 @@ def test_request_record_of_release_0_3_still_prevents_a_second_signature(cluster
     assert not list(signed.glob("request-*"))
 
 
+@pytest.mark.plaintext("release 0.3 had no masks")
 def test_sketch_of_release_0_3_still_refuses_a_near_copy(cluster):
     client = cluster.get_client(MEMBER)
     parent, update = client.get_model(), cluster.create_update(MEMBER, 1)
@@ -370,6 +377,7 @@ def test_reserved_update_stays_in_the_outbox_after_a_disk_fault(create_cluster, 
     assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, update))
 
 
+@pytest.mark.plaintext("the test signs an unmasked fingerprint")
 def test_call_that_loses_the_homes_reservation_does_not_block_the_winner(cluster):
     client = cluster.get_client(MEMBER)
     loser, winner = (cluster.create_update(MEMBER, seed) for seed in (1, 2))

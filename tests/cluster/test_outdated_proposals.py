@@ -1,9 +1,12 @@
 """What the commands do with a proposal that a later one has outdated."""
 
+import pytest
+
 from tests.cluster.governance_support import approve_proposal, execute_proposal
 from tests.cluster.harness import run_cli
 
 
+@pytest.mark.plaintext("it sets rules that cannot be masked")
 def test_outdated_proposal_is_shown_refused_and_can_be_made_again(cluster):
     proposal = ("governance", "propose", "--set", "rule", "mean", "--reason", "test")
     outdated = cluster.run_cli(*proposal, home="member-01")

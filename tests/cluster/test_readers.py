@@ -24,7 +24,7 @@ from tests.cluster.governance_support import (
     read_shard,
     submit_shares,
 )
-from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.harness import THREE_AGGREGATORS, TIMEOUT, wait_until
 from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
 
 
@@ -71,6 +71,7 @@ def find_read_error(*arguments):
     return None
 
 
+@pytest.mark.plaintext("it checks which readable updates a key opens")
 def test_replaced_and_new_aggregator_have_no_key_in_common(cluster):
     cluster.run_round()
     replaced, stopped, _ = cluster.genesis.config.aggregators
@@ -88,6 +89,7 @@ def test_replaced_and_new_aggregator_have_no_key_in_common(cluster):
     assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 3)["matches"]
 
 
+@pytest.mark.plaintext("it checks which readable updates a key opens")
 def test_auditor_releases_only_the_stalled_rounds_key_when_no_old_aggregator_is_left(create_cluster):
     aggregation = {"aggregators": ["member-00"], "threshold": 1}
     cluster = create_cluster(aggregation=aggregation, rounds={"deadline_seconds": 100})
@@ -103,6 +105,7 @@ def test_auditor_releases_only_the_stalled_rounds_key_when_no_old_aggregator_is_
     assert list_opened_rounds(cluster, "member-01", 2) == [2]
 
 
+@pytest.mark.plaintext("it checks which readable updates a key opens")
 def test_stalled_round_resumes_despite_invalid_shares_and_opens_no_earlier_round(cluster):
     cluster.run_round()
     replaced, stopped, remaining = cluster.genesis.config.aggregators
@@ -130,6 +133,7 @@ def test_stalled_round_resumes_despite_invalid_shares_and_opens_no_earlier_round
     assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 3)["matches"]
 
 
+@pytest.mark.plaintext("it checks which readable updates a key opens")
 def test_readmitted_aggregator_of_two_machines_and_a_new_key_opens_no_round_of_its_absence(create_cluster):
     members = [{"name": f"member-{index:02}", "aggregator_machines": 2} for index in range(4)]
     cluster = create_cluster(members, aggregation={"aggregators": ["member-00", "member-01", "member-02"]})
@@ -158,6 +162,7 @@ def test_readmitted_aggregator_of_two_machines_and_a_new_key_opens_no_round_of_i
     assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 5)["matches"]
 
 
+@pytest.mark.plaintext("it checks which readable updates a key opens")
 def test_member_that_joins_a_paused_task_as_its_aggregator_opens_no_earlier_round(create_cluster):
     cluster = create_cluster(update_readers="members", aggregation={"aggregators": "members"})
     create_task(cluster, "second", *PARTICIPANT_OPTIONS)
@@ -191,7 +196,8 @@ def test_rollback_ends_a_stalled_round_without_giving_its_key_to_the_new_aggrega
     assert list_update_generations(cluster, "member-01") == [1]
 
 
-def test_member_that_joined_without_an_aggregator_registers_one(cluster):
+def test_member_that_joined_without_an_aggregator_registers_one(create_cluster):
+    cluster = create_cluster(aggregation=THREE_AGGREGATORS)
     validator, aggregator, *nodes = (f"127.0.0.1:{port}" for port in cluster.spare_ports[:4])
     home = cluster.get_member_home("member-04")
     member = create_member_home(home, "member-04", "region-e", validator, aggregator, nodes)
@@ -238,6 +244,7 @@ def test_blobs_keep_their_code_and_stay_repairable_after_it_changes(cluster):
     assert [item["fingerprint"] for item in report["rounds"]] == [model.fingerprint for model in models]
 
 
+@pytest.mark.plaintext("it checks which readable updates a key opens")
 def test_members_read_only_the_rounds_that_opened_with_them_as_readers(cluster):
     reader = cluster.get_client("member-03")
     execute_proposal(cluster, "--set", "update_readers", "members")

@@ -24,6 +24,8 @@ from tests.support.faulty_rounds import ControlledRound
 from tests.support.faulty_servers import count_faults, record_fault, run_faulty, start_faulty, wrap_method
 from tests.support.storage import call_endpoint, get_endpoint, get_gauge, load_key
 
+pytestmark = pytest.mark.plaintext("relays of whole slices; test_model_deltas.py has those of masked rounds")
+
 AGGREGATOR, READER = "member-00-aggregator", "member-03"
 RELAY, *OTHER_RELAYS = RELAYS = [
     f"member-0{member}-storage-{node}" for member in (1, 2, 3) for node in (0, 1)

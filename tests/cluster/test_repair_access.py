@@ -1,5 +1,6 @@
 """What one member's server keys can fetch from other storage nodes, and store on them."""
 
+import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import FedvaultError
@@ -80,6 +81,7 @@ def sign_damage_report(cluster, member, entry, shard_index, repairer_id):
     return DamageReport(shard_index, key.sign(Tag.DAMAGE, cluster.genesis.consortium_id, claim))
 
 
+@pytest.mark.plaintext("an aggregator reads updates only in plaintext")
 def test_former_aggregator_gets_no_shard_but_its_own(create_cluster):
     cluster = create_cluster(6, storage_nodes=1, storage=SMALL_CODE)
     config, caller = cluster.genesis.config, (FORMER_AGGREGATOR, "storage-0")

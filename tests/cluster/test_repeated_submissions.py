@@ -2,19 +2,18 @@
 
 import asyncio
 from collections import Counter
+from itertools import product
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from fedvault import Client, InvalidInputError, RefusedError, UnavailableError
-from fedvault.adapters.reader import build_payload
 from fedvault.home.signing_log import read_reservation, reserve_round
 from fedvault.remote.shard_writer import Upload
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
-from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT, wait_until, write_small_layout
+from tests.cluster.harness import PRIVACIES, TIMEOUT, wait_until, write_small_layout
 from tests.support.deferred_timeouts import defer_timeouts
 from tests.support.interrupted_submissions import (
     CrashError,
@@ -27,10 +26,6 @@ from tests.support.storage import (
 )
 
 MEMBER = "member-00"
-
-
-def get_fingerprint(cluster, update):
-    return compute_fingerprint(build_payload(update, cluster.genesis.spec)).hex()
 
 
 def get_refusal(cluster, update, *arguments, **options):
@@ -65,7 +60,7 @@ def test_outage_uses_up_no_quota_and_its_first_update_is_saved_afterwards(cluste
     cluster.start(*stopped)
     assert max(count_uncertified_shards(cluster).values()) == 1
     assert "now saved" in str(get_refusal(cluster, updates[-1], 1))
-    assert cluster.get_client().get_update(1, MEMBER).fingerprint == get_fingerprint(cluster, updates[0])
+    assert cluster.read_adapter_fingerprint(1, MEMBER) == cluster.compute_adapter_fingerprint(updates[0])
     assert cluster.get_client().list_evidence() == []
 
 
@@ -75,7 +70,9 @@ def test_crashes_during_the_uploads_of_many_adapters_do_not_lock_the_member_out(
     for update in updates[:-1]:
         submit_until_uploaded(client, update, 1)
     assert get_refusal(cluster, updates[-1], 1).code == "conflict"
-    assert client.get_update(1, MEMBER).fingerprint == get_fingerprint(cluster, updates[0])
+    assert cluster.read_adapter_fingerprint(1, MEMBER, client) == cluster.compute_adapter_fingerprint(
+        updates[0]
+    )
     assert list_outbox_files(cluster.get_home(MEMBER)) == []
 
 
@@ -97,8 +94,12 @@ def test_pending_update_is_removed_by_a_client_that_has_seen_its_round_end(clust
     assert list_outbox_files(cluster.get_home(MEMBER)) == []
 
 
-@pytest.mark.parametrize("event", ["none", "key_rotation", "lost_outbox", "lost_shards"])
+@pytest.mark.parametrize(
+    ("privacy", "event"),
+    [*product(PRIVACIES, ["none", "key_rotation", "lost_shards"]), ("plaintext", "lost_outbox")],
+)
 def test_next_call_completes_the_update_of_a_crashed_one(cluster, event):
+    """Only a plaintext update is read back from its holders."""
     lost, retrained = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
     submit_until_reserved(cluster, MEMBER, lost)
     if event == "key_rotation":
@@ -110,10 +111,11 @@ def test_next_call_completes_the_update_of_a_crashed_one(cluster, event):
         cluster.start()
     refusal = get_refusal(cluster, retrained, 1)
     assert refusal.code == "conflict" and "now saved" in str(refusal)
-    assert cluster.get_client().get_update(1, MEMBER).fingerprint == get_fingerprint(cluster, lost)
+    assert cluster.read_adapter_fingerprint(1, MEMBER) == cluster.compute_adapter_fingerprint(lost)
     assert cluster.get_client().list_evidence() == []
 
 
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_home_signs_no_second_request_after_the_loss_of_the_shards_and_the_reservations(cluster):
     first, second = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
     submit_until_reserved(cluster, MEMBER, first)
@@ -128,9 +130,10 @@ def test_home_signs_no_second_request_after_the_loss_of_the_shards_and_the_reser
     cluster.start(*nodes, *validators)
     cluster.delete_from_home(MEMBER, "outbox")
     refusal = get_refusal(cluster, second, 1)
-    assert refusal.code == "conflict" and get_fingerprint(cluster, first) in str(refusal)
     certificate = cluster.get_client(MEMBER).submit_update(first, 1, timeout=TIMEOUT)
-    assert certificate.fingerprint == get_fingerprint(cluster, first)
+    assert refusal.code == "conflict" and certificate.fingerprint in str(refusal)
+    assert certificate.fingerprint == cluster.get_client().get_update(1, MEMBER).fingerprint
+    assert cluster.read_adapter_fingerprint(1, MEMBER) == cluster.compute_adapter_fingerprint(first)
 
 
 def test_copy_of_a_home_with_a_stale_head_gets_no_certificate_of_a_revoked_update(cluster):

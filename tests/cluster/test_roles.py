@@ -8,7 +8,7 @@ import pytest
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from tests.cluster.governance_support import execute_proposal, read_head, read_shard
-from tests.cluster.harness import TIMEOUT, run_cli, run_cluster, write_small_layout
+from tests.cluster.harness import THREE_AGGREGATORS, TIMEOUT, run_cli, run_cluster, write_small_layout
 
 TRAINERS = ["clinic-0", "clinic-1", "member-00", "member-01", "member-02"]
 MEMBERS = [
@@ -104,7 +104,7 @@ def run_round(cluster):
 
 
 def test_organizations_join_with_one_role_and_change_roles_by_proposal(tmp_path):
-    with run_cluster(tmp_path / "cluster") as cluster:
+    with run_cluster(tmp_path / "cluster", aggregation=THREE_AGGREGATORS) as cluster:
         ports = cluster.spare_ports
         execute_proposal(cluster, "--add", create_home(cluster, "clinic", "--role", "trainer"))
         run_round(cluster)

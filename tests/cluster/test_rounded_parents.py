@@ -8,11 +8,12 @@ from fedvault.adapters.payload import get_dtype
 from fedvault.adapters.reader import build_payload
 from fedvault.client.parents import check_rounded_parent
 from fedvault.integrations.updates import check_changed
-from tests.cluster.harness import TIMEOUT
+from tests.cluster.harness import PRIVACIES, TIMEOUT
 
 MEMBER = "member-00"
 
 
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_parent_that_was_rounded_to_16_bits_is_refused_in_a_float32_task(cluster):
     parent, client = cluster.run_round(), cluster.get_client(MEMBER)
 
@@ -25,7 +26,7 @@ def test_parent_that_was_rounded_to_16_bits_is_refused_in_a_float32_task(cluster
                 client.submit_update(round_values(parent.tensors, dtype), **origin, timeout=TIMEOUT)
     trained = round_values(cluster.create_update(MEMBER, 2, parent), "bfloat16")
     client.submit_update(trained, parent=parent.tensors, timeout=TIMEOUT)
-    assert client.get_update(2, MEMBER, timeout=TIMEOUT).payload == build_payload(trained, parent.spec)
+    assert cluster.read_adapter_fingerprint(2, MEMBER, client) == cluster.compute_adapter_fingerprint(trained)
 
 
 def test_rounding_raises_no_floating_point_error(cluster):

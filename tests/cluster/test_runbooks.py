@@ -192,7 +192,7 @@ def test_member_joins(cluster):
         (status,) = runbook.run("governance list", home="member-01")
         approve_proposal(cluster, status)
         cluster.add_processes(
-            *list_processes(read_head(cluster).config.members_by_name["north"], is_aggregator=False)
+            *list_processes(read_head(cluster).config.members_by_name["north"], is_aggregator=True)
         )
         runbook.run("validator init", {"DIR": cluster.get_data_directory("north-validator")}, home="north")
         cluster.start()

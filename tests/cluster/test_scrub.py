@@ -122,6 +122,7 @@ def test_node_is_recovering_until_a_quorum_answers(store):
     wait_until(lambda: store.get_status(NODE).state == "ready")
 
 
+@pytest.mark.plaintext("the last round may have fewer than 3 inputs")
 def test_full_store_refuses_updates_but_finishes_rounds_and_repairs(create_cluster):
     cluster = create_cluster(
         storage={"node_capacity_bytes": 400_000}, rounds={"min_updates": 1, "deadline_seconds": 3600}

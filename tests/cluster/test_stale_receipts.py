@@ -5,7 +5,6 @@ from functools import partial
 from pathlib import Path
 from unittest import mock
 
-import numpy as np
 import pytest
 
 from fedvault import Client, UnavailableError
@@ -60,8 +59,9 @@ def replace_disks_before_commit(cluster, error=None):
 
 
 def assert_readable(cluster, update):
-    tensors = cluster.get_client().get_update(1, MEMBER, timeout=30).tensors
-    assert all(np.array_equal(tensors[name], values) for name, values in update.items())
+    assert cluster.read_adapter_fingerprint(1, MEMBER, timeout=30) == cluster.compute_adapter_fingerprint(
+        update
+    )
 
 
 def test_ledger_refuses_receipts_from_before_the_restore_of_their_disks(cluster):

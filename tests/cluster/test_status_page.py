@@ -15,7 +15,7 @@ from fedvault.runtime.dates import format_time
 from fedvault.runtime.text import format_duration
 from tests.cluster.browser_support import open_page, read_rows, wait_for_text
 from tests.cluster.governance_support import approve_proposal, execute_proposal
-from tests.cluster.harness import ADAPTERS, SMALL_MODEL, TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import ADAPTERS, PLAINTEXT, SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.monitoring_support import fetch, open_monitor_process, run_monitor
 from tests.support.faulty_monitoring import sign_audit
 from tests.support.storage import locate_shards, set_node_states
@@ -44,7 +44,7 @@ def history(create_module_cluster):
     """Round 1 has every outcome, and round 2 a conflict. Round 11 is rolled back to model 8."""
     members = [{"name": f"member-{index:02}", "weight": WEIGHT} for index in range(5)]
     members[0]["region"] = MARKUP
-    cluster = create_module_cluster(members, name=f"</title>{MARKUP}")
+    cluster = create_module_cluster(members, name=f"</title>{MARKUP}", aggregation=PLAINTEXT)
     cluster.get_client(REVOKER).submit_update(ADAPTERS / "llama_f32" / "trained", 1)
     cluster.get_client(REVOKER).revoke_update(1, REASON)
     cluster.get_client(DIVERGED).submit_update(ADAPTERS / "llama_f32" / "diverged", 1, skip_checks=True)

@@ -71,6 +71,7 @@ def test_open_round_has_the_ledgers_members_and_deadline(create_cluster, aggrega
         assert "closes in" not in page.inner_text("#current")
 
 
+@pytest.mark.plaintext("a round excludes a non-finite update")
 def test_ended_rounds_have_their_causes_and_erasures_their_reasons(create_cluster):
     cluster = create_cluster(allow_erasure=True)
     client, (*senders, diverged) = cluster.get_client(), cluster.members

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from fedvault.client.signed_updates import SignedUpdate
 from fedvault.home.directory import Home
 from fedvault.remote.keyring import Keyring
@@ -36,10 +38,24 @@ def test_stored_first_update_is_encrypted_again_for_the_remaining_readers(create
     assert cluster.run_cli("audit", "replay", "--round", 1)["matches"] and not client.list_evidence()
 
 
+@pytest.mark.plaintext("a masked task keeps 3 active participants")
 def test_participant_of_a_task_of_three_is_suspended_and_replaced(create_cluster):
     cluster = create_cluster(5, aggregation={"aggregators": "members"})
     create_task(cluster, "small", *PARTICIPANT_OPTIONS)
     status = execute_proposal(cluster, "--suspend", SUSPENDED, "--accept-risks")
     assert ["pause the task small"] in status["descriptions"]
     execute_proposal(cluster, "--task", "small", "--participant", "member-03", "--resume-task", "small")
+    assert len(cluster.run_round([*PARTICIPANTS[:2], "member-03"], "small").manifest.inputs) == 3
+
+
+def test_participant_of_a_masked_task_of_three_is_suspended_only_with_a_replacement(create_cluster):
+    cluster = create_cluster(5)
+    create_task(cluster, "small", *PARTICIPANT_OPTIONS)
+    options = ("--task", "small", "--suspend", SUSPENDED, "--accept-risks")
+    refusal = cluster.run_cli(
+        "governance", "propose", *options, "--reason", "test", home="member-00", expected_status=2
+    )
+    assert "--participant" in refusal["message"] and "--finish-task" in refusal["message"]
+    execute_proposal(cluster, *options, "--participant", "member-03")
+    execute_proposal(cluster, "--task", "small", "--rollback", 0)
     assert len(cluster.run_round([*PARTICIPANTS[:2], "member-03"], "small").manifest.inputs) == 3

@@ -85,7 +85,7 @@ def test_member_that_has_been_in_several_tasks_signs_only_in_a_named_task(create
     home = copy_home(cluster.get_home(member), tmp_path / "home")
     create_task(cluster, "private", *PARTICIPANT_OPTIONS, "--participant", OUTSIDER, model=SMALL_MODEL)
     if change:
-        execute_proposal(cluster, *change)
+        execute_proposal(cluster, *change, "--accept-risks")
     tensors = cluster.create_update(member, 2, parent)
     with Client(home) as client:
         for call in (

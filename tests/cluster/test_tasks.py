@@ -27,8 +27,15 @@ from tests.cluster.governance_support import (
     read_head,
     read_shard,
 )
-from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until, write_sliced_layout
-from tests.cluster.task_support import OTHER_MODEL, OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task
+from tests.cluster.harness import PRIVACIES, SMALL_MODEL, TIMEOUT, run_cli, wait_until, write_sliced_layout
+from tests.cluster.task_support import (
+    OTHER_MODEL,
+    OUTSIDER,
+    PARTICIPANT_OPTIONS,
+    PARTICIPANTS,
+    PLAINTEXT_MODEL,
+    create_task,
+)
 from tests.support import independent_verifier
 
 # The loop of release 0.1's README. It names no task, so a member of two tasks sets FEDVAULT_TASK.
@@ -73,8 +80,8 @@ def is_unauthorized(cluster, key_name, endpoint, request):
 
 def test_task_runs_beside_a_script_of_release_0_1_until_it_is_finished(cluster, tmp_path):
     options = ["--weight", "member-00", "2", "--set", "rule", "mean", *PARTICIPANT_OPTIONS]
-    initial = create_task(cluster, "Second", *options)
-    assert initial.fingerprint == compute_fingerprint(create_spec(OTHER_MODEL)[1]).hex()
+    initial = create_task(cluster, "Second", *options, "--privacy", "plaintext", model=PLAINTEXT_MODEL)
+    assert initial.fingerprint == compute_fingerprint(create_spec(PLAINTEXT_MODEL)[1]).hex()
     expected = {"name": "Second", "state": "running", "round": 1, "participants": PARTICIPANTS}
     assert get_task(cluster, "Second") == expected
 
@@ -138,10 +145,12 @@ def test_task_runs_beside_a_script_of_release_0_1_until_it_is_finished(cluster, 
     assert in_task == [(1, True), (2, True)]
 
 
-def test_other_members_read_neither_updates_nor_models(cluster):
+@pytest.mark.parametrize("privacy", PRIVACIES)
+def test_other_members_read_neither_updates_nor_models(create_cluster):
+    cluster = create_cluster(update_readers="members", aggregation={"aggregators": "members"})
     create_task(cluster, "private", *PARTICIPANT_OPTIONS)
     cluster.run_round(PARTICIPANTS, "private")
-    assert cluster.get_client("member-01", "private").get_update(1, "member-00").tensors
+    assert cluster.get_client("member-01", "private").get_update(1, "member-00").payload
     outsider = cluster.get_client(OUTSIDER, "private")
     update = cluster.create_update(OUTSIDER, 2, cluster.get_client(task="private").get_model())
     for call in (

@@ -228,7 +228,14 @@ def test_idle_round_waits_for_its_weight_share_and_then_for_a_whole_deadline(cre
     assert cluster.run_cli("audit", "replay", "--round", 1, "--last-round", 2)["matches"]
 
 
-def test_documented_loop_runs_a_new_task_to_its_last_round(create_cluster, monkeypatch, tmp_path):
+@pytest.mark.parametrize(
+    ("privacy", "rate", "tolerance"), [("masked", 0.004, 1e-6), ("plaintext", 0.25, 1e-5)]
+)
+def test_documented_loop_runs_a_new_task_to_its_last_round(
+    create_cluster, monkeypatch, tmp_path, rate, tolerance
+):
+    """The masked rate is below the initial bound."""
+
     def train(tensors, plan):
         return {name: tensor + plan.hyperparameters["learning_rate"] for name, tensor in tensors.items()}
 
@@ -241,7 +248,7 @@ def test_documented_loop_runs_a_new_task_to_its_last_round(create_cluster, monke
     source = re.findall(
         r"(?s)```python\n(.*?)```", (Path(__file__).parents[2] / "docs" / "api.md").read_text()
     )[0]
-    plan = ("--set", "plan.last_round", 2, "--set", "plan.hyperparameters.learning_rate", 0.25)
+    plan = ("--set", "plan.last_round", 2, "--set", "plan.hyperparameters.learning_rate", rate)
     execute_proposal(cluster, "--create-task", "short", "--model", SMALL_MODEL, *plan)
     execute_proposal(cluster, "--pause-task", "short")
     monkeypatch.setenv("FEDVAULT_TASK", "short")
@@ -255,7 +262,7 @@ def test_documented_loop_runs_a_new_task_to_its_last_round(create_cluster, monke
         (2, "short", client.get_round(2).closed_at)
     }
     for name, tensor in client.get_model(0).tensors.items():
-        np.testing.assert_allclose(models[0].tensors[name], tensor + 0.5, atol=1e-5)
+        np.testing.assert_allclose(models[0].tensors[name], tensor + 2 * rate, atol=tolerance)
     assert (client.get_time_left(3), client.get_model(1).plan.last_round) == (0, 2)
     report = cluster.run_cli("metrics", "report", "loss=1", "--round", 2, "--examples", 1, home="member-00")
     assert cluster.run_cli("metrics", "list") == [report]

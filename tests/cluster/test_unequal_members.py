@@ -11,6 +11,7 @@ WEIGHTS = {"member-00": 1200, "member-01": 120, "member-02": 100, "member-03": 8
 
 
 @pytest.mark.parametrize("plan", [{}, {"steps": 5}], ids=["epochs", "steps"])
+@pytest.mark.plaintext("it recomputes the plaintext clipping")
 def test_longer_epoch_is_kept_and_a_scaled_update_is_clipped(create_cluster, tmp_path, plan):
     members = [{"name": name, "weight": weight} for name, weight in WEIGHTS.items()]
     cluster = create_cluster(members, plan=plan, aggregation={"accept_exposed_updates": True})

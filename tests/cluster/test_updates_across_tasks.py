@@ -167,6 +167,7 @@ def reserve_without_stored_update(cluster, update):
     reserve_round(client.home, 2, compute_fingerprint(payload))
 
 
+@pytest.mark.plaintext("release 0.2 had no masks")
 def test_retry_of_an_unreadable_update_is_refused_after_its_near_copy(cluster, tmp_path):
     update, near_copy = create_near_copies(cluster, tmp_path)
     reserve_without_stored_update(cluster, update)
@@ -174,6 +175,7 @@ def test_retry_of_an_unreadable_update_is_refused_after_its_near_copy(cluster, t
     assert_replay(cluster, "default", update, "nearly equals that of round 1 of task 'second'")
 
 
+@pytest.mark.plaintext("release 0.2 had no masks")
 def test_retry_of_an_unreadable_update_records_its_sketch(cluster, tmp_path):
     update, near_copy = create_near_copies(cluster, tmp_path)
     reserve_without_stored_update(cluster, update)

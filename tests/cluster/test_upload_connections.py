@@ -1,18 +1,22 @@
 """A client opens the data connections of its next update while its caller trains."""
 
+import pytest
+
 from fedvault import Client
 from fedvault.client import session
 from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.requests import StoreShard
 from fedvault.shards.geometry import Geometry
-from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.harness import PRIVACIES, TIMEOUT, wait_until
 
 
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_client_connects_to_the_holders_of_its_next_update_after_reading_a_model(cluster, monkeypatch):
     monkeypatch.setattr(session, "MIN_PRECONNECTED_BYTES", 0)
     cluster.run_round()
     code, connections, uploads = cluster.genesis.config.storage.code, {}, []
-    shard_bytes = Geometry(BlobHeader(2, "member-00", cluster.genesis.update_shape, code)).shard_bytes
+    shape = cluster.genesis.masked_shape if cluster.genesis.config.is_masked else cluster.genesis.update_shape
+    shard_bytes = Geometry(BlobHeader(2, "member-00", shape, code)).shard_bytes
     with Client(cluster.get_home("member-00")) as client:
         connect, call = client.session.pool.connect, client.session.pool.call
 

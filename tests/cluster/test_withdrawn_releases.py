@@ -40,7 +40,7 @@ def test_restored_model_is_not_reported_for_a_time_before_the_rollback(incident)
 
 def test_successor_refuses_a_near_copy_of_an_input_of_the_withdrawn_model(incident):
     cluster, member, parent = incident.cluster, PARTICIPANTS[0], incident.initial
-    tensors = cluster.get_client(member, FINISHED).get_update(2, member, timeout=TIMEOUT).tensors
+    tensors = cluster.create_update(member, 2, cluster.get_client(task=FINISHED).get_model(1))
     near_copy = {name: value + (value - parent.tensors[name]) / 20 for name, value in tensors.items()}
     client = cluster.get_client(member, SUCCESSOR)
     with pytest.raises(RefusedError, match=f"nearly equals that of round 2 of task '{FINISHED}'") as caught:

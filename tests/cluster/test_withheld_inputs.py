@@ -9,11 +9,12 @@ from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.services.aggregator.input_reader import InputReader
 from fedvault.services.storage.reads import Reads
-from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
+from tests.cluster.harness import PRIVACIES, TIMEOUT, wait_until, write_sliced_layout
 from tests.support.faulty_aggregators import report_unreadable_inputs, stall_call
 from tests.support.faulty_members import CraftedUpdate
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
 from tests.support.faulty_servers import count_faults, record_fault, run_faulty, wrap_method
+from tests.support.masked_rounds import MaskedRound
 from tests.support.storage import locate_shards
 
 AGGREGATORS = [f"member-{index:02}" for index in range(5)]
@@ -48,10 +49,10 @@ def shorten_unreadable_timeout():
         return original(table, now)
 
 
-@pytest.fixture(scope="module")
-def shared_cluster(create_module_cluster, tmp_path_factory):
+@pytest.fixture(scope="module", params=PRIVACIES)
+def shared_cluster(create_module_cluster, tmp_path_factory, request):
     layout = write_sliced_layout(tmp_path_factory.mktemp("layout"), 11)
-    aggregation = {"aggregators": AGGREGATORS}
+    aggregation = {"aggregators": AGGREGATORS, "privacy": request.param}
     return create_module_cluster(
         6, storage_nodes=1, layout=layout, aggregation=aggregation, rounds=MANUAL_CLOSE
     )
@@ -64,7 +65,10 @@ def test_committee_agrees_on_an_input_that_only_a_minority_can_read(shared_clust
     cluster.kill(f"{AGGREGATORS[-1]}-aggregator")
     with run_faulty(cluster, serve_selected_aggregators, nodes, SENDER, *readers):
         current.submit_updates(AGGREGATORS)
-        update = CraftedUpdate(cluster, SENDER, current.updates[SENDER])
+        if cluster.genesis.config.is_masked:
+            update = MaskedRound(cluster).craft_update(SENDER)
+        else:
+            update = CraftedUpdate(cluster, SENDER, current.updates[SENDER])
         if not is_valid:
             update.shards[-1][0] ^= 1
             update.set_shards(update.shards)

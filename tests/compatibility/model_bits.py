@@ -35,7 +35,10 @@ def hash_models(directory, rule, dtype):
     save_adapter(directory / "model", create_payload(create_values("model", layout.element_count)), spec)
     members = [{"name": f"member-{index:02}", "weight": weight} for index, weight in enumerate(WEIGHTS)]
     with harness.run_cluster(
-        directory / "cluster", members, model=directory / "model", aggregation={"rule": rule}
+        directory / "cluster",
+        members,
+        model=directory / "model",
+        aggregation=harness.PLAINTEXT | {"rule": rule},
     ) as cluster:
         model = cluster.get_client().get_model()
         for round_number in (1, 2):

@@ -28,6 +28,8 @@ from tests.history.restoration import list_shard_keys, list_unrestored_shards
 from tests.history.run import write_layout
 from tests.support.storage import get_owner, locate_shards
 
+pytestmark = pytest.mark.plaintext("test_masked.py plants the bugs of masked rounds")
+
 REPOSITORY = Path(__file__).parents[2]
 OTHER_FINGERPRINT = "ab" * 32
 

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
 
+import pytest
+
 from fedvault import Client
 from fedvault.ledger.governance_changes import get_public_keys
 from fedvault.local_cluster.directory import AUDITOR_NAME
@@ -16,7 +18,7 @@ from tests.cluster.governance_support import (
     execute_proposal,
     read_head,
 )
-from tests.cluster.harness import wait_until
+from tests.cluster.harness import PRIVACIES, THREE_AGGREGATORS, wait_until
 from tests.history.load import CALL_TIMEOUT_SECONDS, Load
 from tests.history.payloads import PayloadStore
 from tests.history.promises import check_history
@@ -118,9 +120,12 @@ def is_refused_before_addition(event, addition_end):
     )
 
 
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_promises_hold_while_the_consortium_changes(create_cluster, tmp_path):
     history_directory = tmp_path / "history"
-    cluster = create_cluster(7, layout=write_layout(tmp_path / "layout.json"), rounds=ROUNDS)
+    cluster = create_cluster(
+        7, layout=write_layout(tmp_path / "layout.json"), aggregation=THREE_AGGREGATORS, rounds=ROUNDS
+    )
     with run_loads(cluster, history_directory) as start_load:
         for name in (*cluster.members, AUDITOR_NAME):
             start_load(name)

@@ -4,7 +4,7 @@ import fcntl
 
 import pytest
 
-from tests.cluster.harness import run_cluster
+from tests.cluster.harness import PLAINTEXT, run_cluster
 from tests.history.acknowledgements import (
     record_acknowledgements,
     verify_acknowledgements,
@@ -40,7 +40,10 @@ def test_volume_shuts_down_only_the_file_system_of_its_own_image(tmp_path, monke
 def test_missing_fsync_is_detected_in_exactly_the_servers_that_have_it(
     tmp_path, unsynced_role, expected_losses
 ):
-    with run_cluster(tmp_path / "cluster", start=False) as cluster, mount_volumes(cluster) as power_supply:
+    with (
+        run_cluster(tmp_path / "cluster", start=False, aggregation=PLAINTEXT) as cluster,
+        mount_volumes(cluster) as power_supply,
+    ):
         for role in ROLES:
             spawn_faulty(cluster, record_acknowledgements, cluster.list_names(role), (role, unsynced_role))
         cluster.start()

@@ -3,6 +3,12 @@ import pytest
 from tests.integrations.tasks import create_task_factory
 
 
+@pytest.fixture(scope="module")
+def module_privacy():
+    """These tests compare the certified tensors with the trained ones. test_masked_tasks.py has masks."""
+    return "plaintext"
+
+
 @pytest.fixture
 def create_task(cluster):
     with create_task_factory(cluster) as factory:

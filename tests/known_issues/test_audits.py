@@ -6,6 +6,8 @@ import os
 from contextlib import suppress
 from types import SimpleNamespace
 
+import pytest
+
 from fedvault.audit.checks import CheckError
 from fedvault.audit.verify import verify_export
 from fedvault.errors import RefusedError, UnavailableError
@@ -23,6 +25,7 @@ from tests.support.consortium import create_genesis
 
 
 @known_issue
+@pytest.mark.plaintext("any participant may replay a masked round")
 def test_member_that_runs_an_aggregator_replays_a_round(cluster):
     cluster.run_round()
     assert "member-00" in cluster.genesis.config.aggregators

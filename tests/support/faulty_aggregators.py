@@ -60,11 +60,17 @@ def _replace_in_partitions(report, **changes):
 def attest_wrong_model():
     """Flip a bit in every slice, and attest and serve the result. Sign no other model's manifest."""
 
-    @wrap_method(Workspace, "compute_elements")
-    def compute_elements(original, *arguments):
-        elements = original(*arguments).copy()
+    def flip_bit(elements):
+        elements = elements.copy()
         elements.view("<u4")[-1] ^= 1
         return elements
+
+    wrap_method(Workspace, "compute_elements")(lambda original, *arguments: flip_bit(original(*arguments)))
+
+    @wrap_method(Workspace, "unmask_sum")
+    def unmask_sum(original, *arguments):
+        unmasked = original(*arguments)
+        return dataclasses.replace(unmasked, elements=flip_bit(unmasked.elements))
 
     @wrap_method(RoundRunner, "run_job")
     def run_job(original, runner, job):

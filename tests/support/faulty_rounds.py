@@ -1,6 +1,7 @@
 """A round under a test's control, and the model that it must produce."""
 
 import time
+from functools import cached_property
 
 import numpy as np
 
@@ -9,7 +10,10 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.round_records import TimedCloseRecord
 from fedvault.home.directory import Home
+from fedvault.masking.rounds import MaskParameters
 from tests.cluster.harness import TIMEOUT
+from tests.support import independent_masking
+from tests.support.masked_words import assert_model_is_mean
 
 # With these settings, a round stays open until `ControlledRound.close`.
 MANUAL_CLOSE = {"close_early": False, "deadline_seconds": 3600}
@@ -39,9 +43,20 @@ class ControlledRound:
         self.cluster, self.task, self.auditor = cluster, task, cluster.get_client(task=task)
         self.parent = self.auditor.get_model(timeout=TIMEOUT)
         self.number = self.parent.next_round
+        self.head = self.auditor.run(self.auditor.session.ledger.read_barrier(), TIMEOUT)
         self.updates = {
             name: cluster.create_update(name, self.number, self.parent) for name in cluster.members
         }
+
+    @cached_property
+    def parameters(self):
+        """The MaskParameters of a masked round."""
+        return MaskParameters.from_round(
+            self.cluster.genesis, self.head.round_config, self.head.state.masked_round
+        )
+
+    def get_delta(self, member):
+        return flatten_tensors(self.updates[member]) - flatten_tensors(self.parent.tensors)
 
     def submit_updates(self, members=None, **options):
         options.setdefault("timeout", TIMEOUT)
@@ -53,6 +68,7 @@ class ControlledRound:
         ]
 
     def scale_update(self, member, factor):
+        self.cluster.scaled_members.add(member)
         self.updates[member] = {
             name: (parent + factor * (self.updates[member][name] - parent)).astype(parent.dtype)
             for name, parent in self.parent.tensors.items()
@@ -94,12 +110,41 @@ class ControlledRound:
         """Wait for the model, and check that it is exactly that of the updates of `members`."""
         members = members or self.cluster.members
         model = (reader or self.auditor).wait_for_model(self.number, timeout=timeout)
+        if over_bound := self.list_over_bound(members):
+            members = [member for member in members if member not in over_bound]
+            excluded = (excluded or {}) | dict.fromkeys(over_bound, "over_bound")
         assert [item.member for item in model.manifest.inputs] == members
         assert {item.member: item.reason for item in model.manifest.excluded} == (excluded or {})
-        updates = [self.updates[member] for member in members]
-        expected = compute_expected_model(self.cluster.genesis.config.rule, self.parent.tensors, updates)
-        np.testing.assert_allclose(flatten_tensors(model.tensors), expected, rtol=2e-7, atol=1e-12)
+        actual, parent = flatten_tensors(model.tensors), flatten_tensors(self.parent.tensors)
+        if self.head.round_config.is_masked:
+            deltas = [self.compute_masked_delta(item) for item in model.manifest.inputs]
+            weights = [item.weight for item in model.manifest.inputs]
+            assert_model_is_mean(actual, parent, deltas, weights, self.parameters.step)
+        else:
+            updates = [self.updates[member] for member in members]
+            expected = compute_expected_model(self.cluster.genesis.config.rule, self.parent.tensors, updates)
+            np.testing.assert_allclose(actual, expected, rtol=2e-7, atol=1e-12)
         return model
+
+    def list_over_bound(self, members):
+        """Return those of `members` that a masked round must exclude. Only a scaled update may be one."""
+        if not (self.head.round_config.is_masked and self.cluster.scaled_members):
+            return []
+        ledger = self.auditor.session.ledger
+        located = {name: self.auditor.run(ledger.find_record(self.number, name), TIMEOUT) for name in members}
+        claims = {name: item.proof.record.signed.statement.masking for name, item in located.items()}
+        over_bound = independent_masking.list_over_bound(
+            {name: item.norm for name, item in claims.items()},
+            {name: item.clip_factor for name, item in claims.items()},
+            self.head.round_config.weights,
+        )
+        assert self.cluster.scaled_members.issuperset(over_bound)
+        return over_bound
+
+    def compute_masked_delta(self, model_input):
+        """Return what an input adds to the weighted mean. A scaled update also lowers later clip factors."""
+        assert model_input.clip_factor == 1 or model_input.member in self.cluster.scaled_members
+        return self.get_delta(model_input.member) * model_input.clip_factor
 
     def list_evidence(self):
         evidence = self.auditor.list_evidence(timeout=TIMEOUT)

@@ -9,7 +9,6 @@ from fedvault.formats.round_records import MaskedUpdateRecord
 from fedvault.formats.statements import MaskedProtection, Statement
 from fedvault.masking import inspection
 from fedvault.masking.bounds import round_norm
-from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.seeds import derive_seeds
 from fedvault.remote.inspectors import collect_approvals
 from fedvault.shards.cipher import BlobCipher
@@ -19,9 +18,9 @@ from fedvault.shards.geometry import Geometry
 from fedvault.shards.keys import wrap_content_key
 from tests.cluster.harness import TIMEOUT
 from tests.support.faulty_members import CraftedUpdate
-from tests.support.faulty_rounds import ControlledRound, flatten_tensors
+from tests.support.faulty_rounds import ControlledRound
 from tests.support.faulty_servers import record_fault
-from tests.support.masked_words import assert_model_is_mean, mask_words, replace_pair_seeds
+from tests.support.masked_words import mask_words, replace_pair_seeds
 
 MASKED = {"privacy": "masked"}
 INSPECTORS = [f"inspector-{index}" for index in range(3)]
@@ -37,6 +36,8 @@ class CraftedMaskedUpdate(CraftedUpdate):
 
     def __init__(self, cluster, member, head, masked):
         self.cluster, self.client, self.masked = cluster, cluster.get_client(member), masked
+        # Receipts are checked against the client's latest config.
+        self.client.run(self.client.session.ledger.read_barrier(), TIMEOUT)
         self.consortium_id, self.config = cluster.genesis.consortium_id, head.round_config
         shape, round_state = cluster.genesis.masked_shape, head.state.round
         self.header = header = BlobHeader(round_state.number, member, shape, self.config.storage.code)
@@ -71,17 +72,10 @@ class MaskedRound(ControlledRound):
 
     def __init__(self, cluster, task="default"):
         super().__init__(cluster, task)
-        self.head = head = self.auditor.run(self.auditor.session.ledger.read_barrier(), TIMEOUT)
-        self.parameters = MaskParameters.from_round(
-            cluster.genesis, head.round_config, head.state.masked_round
-        )
         self.crafted, self.generator = {}, np.random.default_rng(self.number)
 
     def list_first_committee(self):
         return plan_partitions(self.cluster.genesis, self.head.config)[0].committee
-
-    def get_delta(self, member):
-        return flatten_tensors(self.updates[member]) - flatten_tensors(self.parent.tensors)
 
     def get_norm(self, member):
         return round_norm(float(np.linalg.norm(self.get_delta(member))))
@@ -117,19 +111,11 @@ class MaskedRound(ControlledRound):
             self.auditor.session.ledger.find_record(self.number, MODEL_MEMBER)
         ).proof.record
 
-    def check_model(self, members=None, excluded=None, reader=None, timeout=TIMEOUT):
-        """Wait for the model, and check that it is the mean of the clipped updates of `members`."""
-        model = (reader or self.auditor).wait_for_model(self.number, timeout=timeout)
-        inputs, step = model.manifest.inputs, self.parameters.step
-        assert [item.member for item in inputs] == (members or self.cluster.members)
-        assert {item.member: item.reason for item in model.manifest.excluded} == (excluded or {})
-        deltas = [
-            self.crafted[item.member].words * (step / item.weight)
-            if item.member in self.crafted
-            else self.get_delta(item.member) * item.clip_factor
-            for item in inputs
-        ]
-        parent = flatten_tensors(self.parent.tensors)
-        weights = [item.weight for item in inputs]
-        assert_model_is_mean(flatten_tensors(model.tensors), parent, deltas, weights, step)
-        return model
+    def list_over_bound(self, members):
+        """The tests of masked rounds name each exclusion."""
+        return []
+
+    def compute_masked_delta(self, model_input):
+        if crafted := self.crafted.get(model_input.member):
+            return crafted.words * (self.parameters.step / model_input.weight)
+        return self.get_delta(model_input.member) * model_input.clip_factor
