@@ -43,6 +43,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2220 Records by digest](2220-records-by-digest.md) | Resent records stalled the ledger on slow links. Proposals and repeated forwards now carry digests. | Holds |
 | [2221 Masked rounds on separate machines, by change](2221-masked-rounds-on-separate-machines.md) | Stock and jumbo hosts, failures, and members as inspectors. | Holds |
 | [2222 A third test of the privacy](2222-a-third-privacy-test.md) | A recovery repeated pair seeds, and few changed values were readable. A sum of 16-bit updates can be separated. | Holds |
+| [2300 Masks are the default](2300-masks-are-the-default.md) | Settings that cannot be masked are refused, never downgraded. Tests run masked unless a marker says why not. | Holds |
+| [2301 The masked demo in 24 GB](2301-the-masked-demo-in-24-gb.md) | A node's cache and idle buffers follow its share of the host's memory. | Holds |
 | [2380 A model delta of 8 bits](2380-a-model-delta-of-8-bits.md) | 8 bits round to nearest and cost no loss. They are a setting, because a model then differs from FedAvg by 0.6% of its change. | Holds |
 
 ## Ledger
