@@ -81,10 +81,13 @@ class EarlyDownload:
         session, state = self._session, self._session.ledger.head.state
         if state.round.number < self._round_number:
             state = (await session.ledger.wait_for_head(min_round=self._round_number)).state
-        if state.round.number != self._round_number or not (state.masked_round and state.round.parent):
+        if state.round.number != self._round_number:
+            return None
+        # Every model needs numpy, which takes 0.1 s to import.
+        import_module("fedvault.adapters.payload")
+        if not (state.masked_round and state.round.parent):
             return None
         if parent := await session.model_cache.load_model(state.round.parent.fingerprint):
-            # numpy takes 0.1 s to import, and the first touch of the model's pages as long as its arithmetic.
             import_module("fedvault.remote.model_deltas")
             await wait_uninterrupted(asyncio.ensure_future(asyncio.to_thread(self._draft.allocate_buffers)))
         return parent

@@ -1,6 +1,7 @@
 """`fedvault model`."""
 
 from collections.abc import Iterable, Iterator
+from importlib import import_module
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -100,6 +101,10 @@ def get_model(
     with open_client(home) as client:
         from fedvault.client.progress import describe_progress
 
+        if wait or is_next:
+            # `save` would import these after the round's end, which takes 0.06 s.
+            import_module("fedvault.adapters.writer")
+            import_module("fedvault.client.model_card")
         if is_next:
             result = client.wait_for_parent(timeout=timeout)
         elif wait and round_number is not None:
