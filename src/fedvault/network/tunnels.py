@@ -10,6 +10,7 @@ A session's TLS runs end to end in a stream, so a gateway can only delay or end 
 """
 
 import asyncio
+import math
 import os
 import socket
 from collections.abc import Callable, Sequence
@@ -32,6 +33,9 @@ GATEWAY_VARIABLE = "FEDVAULT_GATEWAY"
 # TCP connections to one gateway. A single one cannot fill a link that loses packets.
 LINKS_PER_GATEWAY = 4
 MAX_TIMEOUT_FACTOR = 16
+# A slow gateway is kept if the others were no faster within this time, but never below this rate.
+RATE_LIFETIME_SECONDS = 300.0
+MIN_SLOW_BYTE_RATE = 50e3
 
 
 def parse_gateways(text: str | None) -> list[str]:
@@ -72,6 +76,8 @@ class _Gateway:
         self._next_pools = cycle(self.pools)
         # What the sessions through this gateway have sent and verified of bodies.
         self.body_bytes = 0
+        # Their rate when an echo was last late, and the time of that.
+        self.late_byte_rate, self.late_time = 0.0, -math.inf
 
     async def connect(self) -> _ClientMultiplexer:
         link = await next(self._next_pools).open_session(self.endpoint, GATEWAY_NAME)
@@ -182,8 +188,9 @@ class Tunnel:
         self._echo_check_count += 1
         if (seconds := self._echo_check_count * limits.ping_interval) < self.timeout:
             return
-        # On a full link, an echo waits behind the bodies.
-        if self._gateway.body_bytes - self._echo_start_bytes >= limits.min_gateway_byte_rate * seconds:
+        if self._owner.assess_rate(
+            self._gateway, (self._gateway.body_bytes - self._echo_start_bytes) / seconds
+        ):
             self._echo_check_count, self._echo_start_bytes = 0, self._gateway.body_bytes
             return
         self.end_late_session(session, "echo")
@@ -219,6 +226,16 @@ class Gateways:
 
     def demote_gateways(self, gateways: set[_Gateway]) -> None:
         self._gateways.sort(key=gateways.__contains__)
+
+    def assess_rate(self, gateway: _Gateway, byte_rate: float) -> bool:
+        """Record the rate of bodies during a late echo, and return whether a full link explains the delay."""
+        now = asyncio.get_running_loop().time()
+        gateway.late_byte_rate, gateway.late_time = byte_rate, now
+        best_rate = max(
+            item.late_byte_rate if now - item.late_time < RATE_LIFETIME_SECONDS else math.inf
+            for item in self._gateways
+        )
+        return byte_rate >= min(self.limits.min_gateway_byte_rate, max(best_rate / 2, MIN_SLOW_BYTE_RATE))
 
     async def open_tunnel(self, peer: Peer) -> Tunnel:
         """Raise OSError if no gateway opens a stream to `peer`. No error of a gateway is final."""

@@ -205,6 +205,18 @@ async def test_client_leaves_a_faulty_gateway(fault, honest_bytes):
         assert fault in ("delay", "trickle") or len(faulty.seen) == seen_bytes
 
 
+@run_async
+async def test_client_leaves_a_throttling_gateway_but_stops_switching_if_all_are_as_slow():
+    async with start_network(2, rate=2e5) as network:
+        reply = memoryview(bytearray(3 << 20))
+        assert await retry_call(
+            partial(network.pool.call, network.endpoint, Transfer(len(reply)), bool, into=reply)
+        )
+        assert [
+            sum(item.last_stream_id for item in gateway.multiplexers) for gateway in network.gateways
+        ] == [1, 1]
+
+
 @pytest.mark.parametrize("fault", ["down", "silent", "no gateway", "unauthorized"])
 @run_async
 async def test_first_call_succeeds_although_the_first_gateway_opens_no_stream(fault):
