@@ -141,7 +141,7 @@ class Connection(ABC):
         return self._descriptor >= 0
 
     def read_round_trip(self) -> float:
-        return sockets.read_round_trip(self._socket)
+        return sockets.read_round_trip(self._socket) if self._is_tcp else 0.0
 
     def read_segment_bytes(self) -> int:
         return (
