@@ -204,6 +204,7 @@ def run_flower_client(
     *,
     tensor_names: Sequence[str],
     task: str | None = None,
+    gateway: str | None = None,
     last_round: int | None = None,
     reported_metrics: MetricNames = (),
     fit_config: Callable[[int], Mapping[str, Any]] = lambda round_number: {},
@@ -231,7 +232,7 @@ def run_flower_client(
     check_metric_names(reported_metrics)
     node = FlowerNode(flower_client, node_config or {}, {"train": train_action, "evaluate": evaluate_action})
     run_config = _read_app_config(app_directory) | dict(run_config or {})
-    with closing(Participant(home, task=task, timeout=timeout)) as participant:
+    with closing(Participant(home, task=task, gateway=gateway, timeout=timeout)) as participant:
         member = _FlowerMember(node, participant, tensor_names, base_model_directory, allow_unchecked_model)
         model = participant.join()
         while True:

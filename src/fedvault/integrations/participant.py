@@ -56,10 +56,15 @@ class Participant:
 
     @check_arguments
     def __init__(
-        self, home: str | os.PathLike[str], *, task: str | None = None, timeout: float | None = None
+        self,
+        home: str | os.PathLike[str],
+        *,
+        task: str | None = None,
+        gateway: str | None = None,
+        timeout: float | None = None,
     ) -> None:
         self._timeout = timeout
-        self._client = Client(home, task=task)
+        self._client = Client(home, task=task, gateway=gateway)
         self._parent: Model | None = None
         self._replay_counts = Counter[int]()
         self._earlier_round = 0

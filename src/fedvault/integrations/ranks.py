@@ -38,8 +38,14 @@ def _broadcast(reply: _Reply | None) -> _Reply | None:
 class SharedParticipant:
     """A Participant on rank 0, which opens at the first request after each `close`."""
 
-    def __init__(self, home: str | os.PathLike[str], task: str | None, timeout: float | None) -> None:
-        self._home, self._task, self._timeout = home, task, timeout
+    def __init__(
+        self,
+        home: str | os.PathLike[str],
+        task: str | None,
+        timeout: float | None,
+        gateway: str | None = None,
+    ) -> None:
+        self._home, self._task, self._timeout, self._gateway = home, task, timeout, gateway
         self._participant: Participant | None = None
         self._executor = ThreadPoolExecutor(1, "fedvault-request")
 
@@ -58,7 +64,9 @@ class SharedParticipant:
             return cast(T, reply.result)
         try:
             if self._participant is None:
-                self._participant = Participant(self._home, task=self._task, timeout=self._timeout)
+                self._participant = Participant(
+                    self._home, task=self._task, gateway=self._gateway, timeout=self._timeout
+                )
             result = self._run_with_heartbeats(request, self._participant)
         except FedvaultError as error:
             _broadcast(_Reply(error=(error.code, str(error))))

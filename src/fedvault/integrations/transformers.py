@@ -103,6 +103,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         home: str | os.PathLike[str],
         *,
         task: str | None = None,
+        gateway: str | None = None,
         steps_per_round: int | None = None,
         last_round: int | None = None,
         reported_metrics: MetricNames = (),
@@ -113,7 +114,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
         if steps_per_round is not None and steps_per_round < 1:
             raise InvalidInputError(f"steps_per_round is {steps_per_round}, expected at least 1")
         check_metric_names(reported_metrics)
-        self._consortium = SharedParticipant(home, task, timeout)
+        self._consortium = SharedParticipant(home, task, timeout, gateway)
         self._default_steps_per_round = steps_per_round
         self._last_round = last_round
         self._reported_metrics = reported_metrics

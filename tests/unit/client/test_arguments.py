@@ -68,6 +68,7 @@ def test_every_parameter_refuses_a_wrong_type(client, method_name, parameter, va
         (lambda client: client.submit_update({1: np.ones(2)}, 1), "adapter: the tensor name 1 has type int"),
         (lambda client: Client(None), "home has type NoneType, expected str or PathLike"),
         (lambda client: Client(client.home.directory, "log"), "on_progress has type str"),
+        (lambda client: Participant(client.home.directory, gateway="a"), "gateway has the entry 'a'"),
         (lambda client: Participant(client.home.directory, timeout="5"), "timeout has type str"),
         (lambda client: Model(*[None] * 7).save(None), "directory has type NoneType"),
         (lambda client: Update(*[None] * 6).save(1), "path has type int"),
