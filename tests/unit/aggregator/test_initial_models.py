@@ -17,7 +17,7 @@ from fedvault.formats.round_ids import TaskRound
 from fedvault.formats.spec import build_payload_header
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services import read_limits
-from fedvault.services.aggregator import initial_models
+from fedvault.services.aggregator import initial_models, spooled_payload
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.support.governance import TASK_SPEC, build_task_creation
 from tests.support.ledger_scenario import Scenario
@@ -79,7 +79,16 @@ async def test_model_is_encrypted_and_no_other_member_replaces_it(scenario, mode
     for member in ("member-00", "member-02"):
         await store(models, member, bytes(len(PAYLOAD)), digest)
     assert not any(b"marker" in path.read_bytes() for path in tmp_path.glob("*/*/*"))
-    assert await models.load_model(scenario.config.for_task("second")) == PAYLOAD
+    assert (await models.load_model(scenario.config.for_task("second")))[:] == PAYLOAD
+
+
+@run_async
+async def test_member_cannot_change_its_model_after_the_verification(scenario, models, monkeypatch):
+    monkeypatch.setattr(spooled_payload, "MAX_MEMORY_BYTES", 0)
+    await store(models, "member-01", PAYLOAD, digest := create_task(scenario))
+    payload = await models.load_model(scenario.config.for_task("second"))
+    await store(models, "member-01", bytes(len(PAYLOAD)), digest)
+    assert payload[:] == PAYLOAD
 
 
 @pytest.mark.parametrize("name", ["private", "other"])
@@ -145,7 +154,12 @@ async def test_faulty_members_leave_disk_space_for_the_others(models, tmp_path, 
 def start_peer_reads(scenario, models, task, read_count):
     name = next(iter(scenario.config.active_aggregators))
     peer, request = Identity("aggregator", name, name), ReadInitialModel(TaskRound(task, 0), 0)
-    return [asyncio.create_task(models.read_part(peer, request)) for _ in range(read_count)]
+
+    async def read_part():
+        (reply := await models.read_part(peer, request)).on_sent()
+        return reply
+
+    return [asyncio.create_task(read_part()) for _ in range(read_count)]
 
 
 @run_async
@@ -156,7 +170,7 @@ async def test_concurrent_requests_share_one_read_of_a_wrong_model(scenario, mod
     errors = await asyncio.gather(*start_peer_reads(scenario, models, "second", 50), return_exceptions=True)
     assert ({error.code for error in errors}, len(paths)) == ({"not_found"}, 1)
     await store(models, "member-01", PAYLOAD, digest)
-    assert await models.load_model(scenario.config.for_task("second")) == PAYLOAD
+    assert (await models.load_model(scenario.config.for_task("second")))[:] == PAYLOAD
 
 
 @run_async
@@ -177,7 +191,9 @@ async def test_read_of_a_wrong_model_delays_no_other_task(scenario, models, monk
     reads = start_peer_reads(scenario, models, "second", 50)
     try:
         await asyncio.sleep(0)
-        assert await asyncio.wait_for(models.load_model(scenario.config.for_task("third")), 20) == PAYLOAD
+        assert (await asyncio.wait_for(models.load_model(scenario.config.for_task("third")), 20))[
+            :
+        ] == PAYLOAD
     finally:
         is_released.set()
         await asyncio.gather(*reads, return_exceptions=True)
@@ -196,7 +212,7 @@ async def test_stalling_aggregators_do_not_delay_the_download(scenario, models, 
             peers.has_model = source == "late peer"
         if source == "late upload":
             await store(models, "member-01", PAYLOAD, digest)
-        assert await download == PAYLOAD
+        assert (await download)[:] == PAYLOAD
 
 
 @run_async
@@ -212,7 +228,7 @@ async def test_download_continues_after_each_connection_reset(scenario, models, 
     monkeypatch.setattr(initial_models, "INITIAL_MODEL_PART_BYTES", part_bytes)
     peers.call = read_part
     create_task(scenario)
-    assert await models.load_model(scenario.config.for_task("second")) == PAYLOAD
+    assert (await models.load_model(scenario.config.for_task("second")))[:] == PAYLOAD
 
 
 @run_async

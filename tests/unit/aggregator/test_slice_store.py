@@ -1,12 +1,13 @@
 """The slice store beyond its memory limit."""
 
+import os
 import resource
 from contextlib import closing, contextmanager
 
 import pytest
 
 from fedvault.local_cluster.resources import estimate_aggregator_bytes
-from fedvault.services.aggregator import slice_store
+from fedvault.services.aggregator import slice_store, spooled_payload
 from tests.support.consortium import create_genesis
 from tests.support.open_files import read_open_files
 
@@ -110,3 +111,28 @@ def test_closed_store_takes_nothing_from_the_budget(tmp_path):
     closed_store.close()
     closed_store.put(0, memoryview(SLICES[0]))
     assert budget.has_room(SLICE_BYTES)
+
+
+def test_changed_slice_keeps_its_offset_and_its_earlier_version_is_refused(tmp_path):
+    with closing(slice_store.SliceStore(tmp_path, slice_store.MemoryBudget(0))) as store:
+        put_slices(store)
+        earlier, data = read_open_files(tmp_path), store.get(1)
+        data[:] = SLICES[4]
+        store.write_back(1, data)
+        assert [store.get(index) for index in range(3)] == [SLICES[0], SLICES[4], SLICES[2]]
+        assert len(read_open_files(tmp_path)) == len(earlier)
+        os.pwrite(store._file.fileno(), earlier, 0)
+        with pytest.raises(slice_store.LostSliceError):
+            store.get(1)
+
+
+def test_spooled_payload_returns_any_range_from_a_bounded_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(spooled_payload, "MAX_MEMORY_BYTES", SLICE_BYTES)
+    payload, expected = spooled_payload.SpooledPayload(tmp_path), b"".join(SLICES) + b"end"
+    for part in (*SLICES, b"", b"end"):
+        payload.append_part(part)
+    assert len(payload) == len(expected) and len(read_open_files(tmp_path)) // SLICE_BYTES == 4
+    for offsets in (slice(None), slice(5, 5), slice(SLICE_BYTES - 1, 3 * SLICE_BYTES + 1), slice(-4, 10**9)):
+        assert payload[offsets] == expected[offsets]
+    del payload
+    assert not read_open_files(tmp_path)

@@ -14,11 +14,11 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from fedvault.adapters.payload import PayloadLayout, allocate_buffer
+from fedvault.adapters.payload import PayloadBytes, PayloadFile, PayloadLayout, allocate_buffer
+from fedvault.adapters.payload_files import read_fingerprint
 from fedvault.errors import DurabilityError, FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.config import Config, Endpoint, Identity
 from fedvault.formats.definitions import Definition
-from fedvault.formats.encoding import Buffer
 from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, ReadInitialModel, StoreInitialModel
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.sizes import divide_rounding_up
@@ -32,9 +32,10 @@ from fedvault.remote.task_history import fetch_creation_digest
 from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, compute_transfer_timeout, transfer_part
 from fedvault.runtime.files import create_directory, write_file
 from fedvault.runtime.tasks import start_tasks, wait_uninterrupted
+from fedvault.services.aggregator.spooled_payload import SpooledPayload
 from fedvault.services.read_limits import ReadLimiter
+from fedvault.services.reply_slots import acquire_reply_slot
 from fedvault.shards.cipher import NONCE_BYTES
-from fedvault.shards.fingerprints import compute_fingerprint
 
 # The largest model that a proposal may name, and its header.
 MAX_BYTES_PER_MEMBER = 2**31 + 2**24
@@ -43,23 +44,25 @@ MAX_MODELS_PER_MEMBER = 16
 MAX_PARTS_PER_MEMBER = MAX_BYTES_PER_MEMBER // INITIAL_MODEL_PART_BYTES + MAX_MODELS_PER_MEMBER
 # Slices beyond the memory limit use the same disk. With this fraction, 13 members leave a fifth of it free.
 MAX_FREE_DISK_FRACTION_PER_MEMBER = 1 / 8
-MAX_ARRIVING_PARTS_PER_MEMBER = 4
+MAX_ARRIVING_PARTS_PER_MEMBER = MAX_REPLIES_PER_PEER = 4
 # The model precedes its proposal.
 UNPROPOSED_SECONDS = 3600.0
 COLLECTION_INTERVAL_SECONDS = 10.0
 RETRY_SECONDS = 0.5
 
 
-def _is_initial_model(definition: Definition, payload: Buffer) -> bool:
+def _is_initial_model(definition: Definition, payload: PayloadBytes) -> bool:
     return len(payload) == definition.model_shape.length and (
-        compute_fingerprint(payload, definition.initial_model_size) == definition.model_fingerprint
+        read_fingerprint(payload, definition.initial_model_size) == definition.model_fingerprint
     )
 
 
-def _check_proposed_model(definition: Definition, payload: Buffer) -> None:
+def _check_proposed_model(definition: Definition, payload: PayloadBytes) -> None:
     """The approvers have seen only the fingerprint."""
     layout = PayloadLayout(definition.spec, "float32")
-    if not layout.matches(payload) or not np.isfinite(layout.get_elements(payload)).all():
+    ranges = (layout.shape.locate_slice(index)[0] for index in range(layout.shape.slice_count))
+    slices = (np.frombuffer(payload[item.start : item.stop], layout.dtype) for item in ranges)
+    if not layout.matches(payload) or not all(np.isfinite(item).all() for item in slices):
         raise InvalidInputError(
             "model 0 differs from the spec or has a value that is not finite; a proposal must finish the task"
         )
@@ -83,10 +86,13 @@ class InitialModels:
         # By task: the digest of the proposal that created it.
         self._creation_digests: dict[str, bytes] = {}
         # By task: the running read of its files.
-        self._file_reads: dict[str, asyncio.Future[bytes | None]] = {}
+        self._file_reads: dict[str, asyncio.Future[PayloadBytes | None]] = {}
         # By task: the verified model, for the other aggregators.
-        self._payloads: dict[str, bytes] = {}
+        self._payloads: dict[str, PayloadBytes] = {}
         self._limiter = ReadLimiter()
+        self._reply_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_REPLIES_PER_PEER)
+        )
 
     def _list_ciphers(self) -> list[AESGCM]:
         """Return one cipher for each of the aggregator's decryption keys, the newest last."""
@@ -166,7 +172,7 @@ class InitialModels:
         finally:
             self.release_part(body)
 
-    def _read_files(self, definition: Definition, proposal_digest: bytes) -> bytes | None:
+    def _read_files(self, definition: Definition, proposal_digest: bytes) -> PayloadBytes | None:
         """Any member may have stored other bytes under the fingerprint.
 
         The fingerprint is public, so an upload for another proposal must not reach this task's readers.
@@ -174,7 +180,8 @@ class InitialModels:
         for directory in self._directory.glob(
             f"*/{definition.model_fingerprint.hex()}-{proposal_digest.hex()}"
         ):
-            payload = bytearray()
+            # The member can replace its files at any time, so only a copy is verified.
+            payload = SpooledPayload(self._directory.parent)
             with suppress(OSError, ValueError):
                 for index in range(
                     divide_rounding_up(definition.model_shape.length, INITIAL_MODEL_PART_BYTES)
@@ -182,12 +189,14 @@ class InitialModels:
                     stored = (directory / str(index)).read_bytes()
                     for cipher in self._list_ciphers():
                         with suppress(InvalidTag):
-                            payload += cipher.decrypt(stored[:NONCE_BYTES], stored[NONCE_BYTES:], None)
+                            payload.append_part(
+                                cipher.decrypt(stored[:NONCE_BYTES], stored[NONCE_BYTES:], None)
+                            )
             if _is_initial_model(definition, payload):
-                return bytes(payload)
+                return payload
         return None
 
-    async def _find_local_model(self, config: Config) -> bytes | None:
+    async def _find_local_model(self, config: Config) -> PayloadBytes | None:
         """Concurrent calls share one read, so a peer's requests cannot queue ahead of round 0."""
         name, definition = config.task.name, self._home.genesis.get_definition(config)
         if name not in self._payloads:
@@ -214,17 +223,21 @@ class InitialModels:
         ):
             raise RefusedError(f"this aggregator lacks model 0 of the task {request.task!r}", "not_found")
         start = request.part_index * INITIAL_MODEL_PART_BYTES
-        part = memoryview(payload)[start : start + INITIAL_MODEL_PART_BYTES]
+        part_bytes = len(range(len(payload))[start : start + INITIAL_MODEL_PART_BYTES])
         # Each of the peer's machines reads the whole model.
         total_bytes = len(aggregator.endpoints) * len(payload)
-        self._limiter.admit_read(peer.organization, request.task, total_bytes, len(part))
-        return Reply(None, part)
+        self._limiter.admit_read(peer.organization, request.task, total_bytes, part_bytes)
+        # A part is a copy, and its slot is held until it is sent.
+        async with acquire_reply_slot(self._reply_slots[peer.organization]) as release:
+            return Reply(None, payload[start : start + part_bytes], release)
 
-    async def _download_model(self, task: str, definition: Definition, endpoint: Endpoint) -> bytes | None:
-        payload = allocate_buffer(definition.model_shape.length)
+    async def _download_model(
+        self, task: str, definition: Definition, endpoint: Endpoint
+    ) -> PayloadBytes | None:
+        payload, length = SpooledPayload(self._directory.parent), definition.model_shape.length
         with suppress(FedvaultError):
-            for index, start in enumerate(range(0, len(payload), INITIAL_MODEL_PART_BYTES)):
-                part = payload[start : start + INITIAL_MODEL_PART_BYTES]
+            for index, start in enumerate(range(0, length, INITIAL_MODEL_PART_BYTES)):
+                part = allocate_buffer(min(INITIAL_MODEL_PART_BYTES, length - start))
                 timeout = compute_transfer_timeout(len(part))
                 read = partial(
                     self._pool.call,
@@ -236,11 +249,12 @@ class InitialModels:
                     min_byte_rate=MIN_HOLDER_BYTES_PER_SECOND,
                 )
                 await transfer_part(index, read)
+                payload.append_part(part)
             if await asyncio.to_thread(_is_initial_model, definition, payload):
-                return bytes(payload)
+                return payload
         return None
 
-    async def _download_from_any_peer(self, config: Config, definition: Definition) -> bytes | None:
+    async def _download_from_any_peer(self, config: Config, definition: Definition) -> PayloadBytes | None:
         """Return the model, or None once every aggregator has failed to send it.
 
         Only the whole model can be verified. So the threshold of peers, which includes a correct one, is
@@ -249,7 +263,7 @@ class InitialModels:
         endpoints = deque(item.endpoint for item in config.active_aggregators.values())
         remaining = set(endpoints)
 
-        async def download_from_peers() -> bytes | None:
+        async def download_from_peers() -> PayloadBytes | None:
             payload = None
             # A task that has just finished may have fewer aggregators than the threshold.
             while remaining and endpoints and payload is None:
@@ -265,19 +279,19 @@ class InitialModels:
             ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             return next(filter(None, (task.result() for task in ended)), None)
 
-    def _read_founding_model(self) -> bytes:
+    def _read_founding_model(self) -> PayloadBytes:
         path = self._home.directory / INITIAL_MODEL_FILE_NAME
         try:
-            payload = path.read_bytes()
+            is_valid = _is_initial_model(self._home.genesis, payload := PayloadFile(path))
         except OSError as error:
             raise InvalidInputError(f"cannot publish model 0: {error}") from error
-        if not _is_initial_model(self._home.genesis, payload):
+        if not is_valid:
             raise InvalidInputError(
                 f"cannot publish model 0: {path} does not have the fingerprint that the genesis names"
             )
         return payload
 
-    async def load_model(self, config: Config) -> bytes:
+    async def load_model(self, config: Config) -> PayloadBytes:
         """Return the verified model 0 of the task, also from another aggregator; raise FedvaultError."""
         name, definition = config.task.name, config.task.definition
         if definition is None:
@@ -290,7 +304,12 @@ class InitialModels:
                 f"no aggregator has model 0; a member must run `fedvault task upload-model {name}`"
             )
         self._payloads.setdefault(name, payload)
-        await asyncio.to_thread(_check_proposed_model, definition, payload)
+        try:
+            await asyncio.to_thread(_check_proposed_model, definition, payload)
+        except UnavailableError:
+            # The copy is damaged.
+            self._payloads.pop(name, None)
+            raise
         return payload
 
     def _delete_unneeded_files(self, needed: set[str]) -> None:

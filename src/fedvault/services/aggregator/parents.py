@@ -6,17 +6,15 @@ from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 
-from fedvault.adapters.payload import allocate_buffer
+from fedvault.adapters.payload import PayloadBytes, allocate_buffer
 from fedvault.coordination.view import RoundView
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
-from fedvault.formats.blobs import MODEL_MEMBER, Blob, get_parts
-from fedvault.formats.encoding import Buffer
+from fedvault.formats.blobs import MODEL_MEMBER, Blob
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.statements import StoredModel
 from fedvault.remote.keyring import try_content_keys
 from fedvault.remote.payload_drafts import PayloadDraft
 from fedvault.remote.shard_reader import BlobSource, ShardReader, get_endpoints
-from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator.blob_reads import BlobRead, find_peers, update_holders
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.readers import Peers
@@ -48,7 +46,7 @@ class ParentLoader:
         self._workers, self._loaded, self._known_table = workers, set[int](), known_table
         self._model: tuple[StoredModel, BlobSource] | None = None
         self._locks: defaultdict[range | None, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._payload: Buffer | None = None
+        self._payload: PayloadBytes | None = None
         self._is_retry = False
 
     def find_table(self, blob: Blob) -> VerifiedTable | None:
@@ -67,7 +65,7 @@ class ParentLoader:
             self._model = model, source
         return self._model
 
-    async def _read_whole_model(self) -> Buffer | None:
+    async def _read_whole_model(self) -> PayloadBytes | None:
         """Only model 0 and a version 1 model are verified whole."""
         context = self._context
         if self._round_number is None:
@@ -104,7 +102,9 @@ class ParentLoader:
         read = BlobRead(context, self._workers, source, peers, self._is_retry)
         if indexes := [index for index in slices if index in self._known and index not in self._loaded]:
             table = await read.load_table(cipher, model.fingerprint)
-            await gather_all(self._restore_slice(index, cipher, table) for index in indexes)
+            # One at a time, because each call holds its slice in memory.
+            for index in indexes:
+                await self._restore_slice(index, cipher, table)
         if indexes := [index for index in slices if index not in self._loaded]:
             try:
                 await read.read_slices(indexes, cipher, model.fingerprint, None, {})
@@ -113,9 +113,10 @@ class ParentLoader:
 
     async def _load_slices(self, slices: range, view: RoundView) -> None:
         self._workers.add_slices(slices, view)
-        if self._payload is not None:
+        if (payload := self._payload) is not None:
             for index in slices:
-                data = get_parts(self._payload, self._context.definition.model_shape.locate_slice(index))[0]
+                offsets = self._context.definition.model_shape.locate_slice(index)[0]
+                data = memoryview(payload[offsets.start : offsets.stop])
                 await self._workers.call_method(Workspace.set_parent, index, data)
                 self._loaded.add(index)
             return
@@ -139,7 +140,7 @@ class ParentLoader:
                 if not self._loaded.issuperset(slices):
                     await self._load_slices(slices, view)
         except FedvaultError:
-            self._is_retry = True
+            self._is_retry, self._payload = True, None
             raise
 
     def close(self) -> None:

@@ -9,6 +9,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 from msgspec.structs import replace
 
 from fedvault.coordination.view import RoundView
+from fedvault.services.aggregator.slice_store import compute_round_memory_limit
 from fedvault.services.aggregator.worker_reads import ReadingWorkspace, WorkerState
 from fedvault.services.aggregator.workspace import Formula, MaskedFormula, ModelSlice, UpdateKey, Workspace
 from fedvault.services.workers import Worker
@@ -57,6 +58,7 @@ class RoundWorkers:
                 view.genesis.consortium_id,
                 view.definition.spec,
                 view.is_masked,
+                compute_round_memory_limit(len(view.round_config.trainers)),
             )
         self._assign_partitions(view)
 

@@ -108,9 +108,15 @@ class WorkerState:
         self.workspaces: dict[int, ReadingWorkspace] = {}
 
     def open_workspace(
-        self, workspace_id: int, consortium_id: bytes, spec: AdapterSpec, is_masked: bool
+        self,
+        workspace_id: int,
+        consortium_id: bytes,
+        spec: AdapterSpec,
+        is_masked: bool,
+        max_memory_bytes: int,
     ) -> None:
-        self.workspaces[workspace_id] = ReadingWorkspace(self, consortium_id, spec, is_masked)
+        store = SliceStore(self.directory, self.budget, max_memory_bytes)
+        self.workspaces[workspace_id] = ReadingWorkspace(self, consortium_id, spec, store, is_masked)
 
     def call_workspace(self, workspace_id: int, method: Callable[..., object], *arguments: object) -> object:
         return method(self.workspaces[workspace_id], *arguments)
@@ -124,8 +130,10 @@ class WorkerState:
 class ReadingWorkspace(Workspace):
     """A Workspace that reads its slices. The aggregator names each read by a `read_id`."""
 
-    def __init__(self, worker: WorkerState, consortium_id: bytes, spec: AdapterSpec, is_masked: bool) -> None:
-        super().__init__(spec, SliceStore(worker.directory, worker.budget), is_masked)
+    def __init__(
+        self, worker: WorkerState, consortium_id: bytes, spec: AdapterSpec, store: SliceStore, is_masked: bool
+    ) -> None:
+        super().__init__(spec, store, is_masked)
         self._worker, self._consortium_id = worker, consortium_id
         self._reads: dict[int, tuple[AttemptReader, BlobSource]] = {}
         self._hedge_delay = EARLY_HEDGE_DELAY_SECONDS
@@ -190,12 +198,12 @@ class ReadingWorkspace(Workspace):
         async with self._worker.decoding_lock:
             for index in shards[0].stripes:
                 chunks = [select_stripe(shard, index) for shard in shards]
-                if request.update:
-                    try:
+                try:
+                    if request.update:
                         measurements[index] = self.add_update(index, request.update, request.cipher, chunks)
-                    except OSError as error:
-                        raise _SpillError(str(error)) from error
-                else:
-                    self.decode_parent(index, request.cipher, chunks)
-                    measurements[index] = InputMeasurement(None)
+                    else:
+                        self.decode_parent(index, request.cipher, chunks)
+                        measurements[index] = InputMeasurement(None)
+                except OSError as error:
+                    raise _SpillError(str(error)) from error
                 await asyncio.sleep(0)

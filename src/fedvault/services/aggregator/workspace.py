@@ -22,7 +22,7 @@ from fedvault.masking.streams import Words, add_masks
 from fedvault.masking.sums import UnmaskedSlice, unmask_slice
 from fedvault.services.aggregator.model_spool import SpooledBytes
 from fedvault.services.aggregator.slice_store import SliceStore
-from fedvault.services.aggregator.slice_sums import MaskedSliceSum, SliceSum, Term
+from fedvault.services.aggregator.slice_sums import Term, add_masked_terms
 from fedvault.services.aggregator.slice_sums import UpdateKey as UpdateKey
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import decode_stripes, encode_stripe
@@ -96,8 +96,9 @@ class Workspace:
         self._input_header = build_masked_header(layout.element_count) if is_masked else layout.header
         self._input_dtype = np.dtype("<u4") if is_masked else layout.dtype
         self._model_header = PayloadLayout(spec, "float32").header
-        self._parents: dict[int, Array] = {}
-        self._sums: dict[int, SliceSum] = {}
+        self._sum_dtype = np.dtype(np.uint32 if is_masked else np.int64)
+        # By index: the multiplier of each update that the slice's sums include.
+        self._multipliers: dict[int, dict[UpdateKey, float]] = {}
         self._bounds: dict[tuple[UpdateKey, int], float] = {}
         self._ciphers: dict[bytes, BlobCipher] = {}
         # By shard root and index. An invalid stripe has the shard indexes of its chunks in the store.
@@ -107,7 +108,10 @@ class Workspace:
         self._store.close()
 
     def set_parent(self, index: int, data: memoryview) -> None:
-        self._parents[index] = np.frombuffer(data, "<f4")
+        self._store.put(("parent", index), data.cast("B"))
+
+    def _get_parent(self, index: int) -> Array:
+        return np.frombuffer(self._store.get(("parent", index)), "<f4")
 
     def _retain_stripe(
         self,
@@ -140,7 +144,7 @@ class Workspace:
             )
         if isinstance(stripe, bytes):
             return stripe, bytes(self._store.get((blob.shard_root, index)))
-        elements = self._get_elements(stripe.update, index) if stripe.update else self._parents[index]
+        elements = self._get_elements(stripe.update, index) if stripe.update else self._get_parent(index)
         geometry, parts = stripe.cipher.geometry, [elements.view(np.uint8).data, stripe.header_part]
         chunks = allocate_buffer(geometry.data_shards * geometry.chunk_bytes)
         stripe.cipher.encrypt_stripe(index, stripe.sealed_hash, parts, geometry.split_chunks(chunks))
@@ -177,7 +181,7 @@ class Workspace:
         self._retain_stripe(index, cipher, shards[0].table, update, expected_part)
         if self._is_masked:
             return InputMeasurement(None)
-        result = kernels.measure_update(self._parents[index], np.frombuffer(data, self._input_dtype))
+        result = kernels.measure_update(self._get_parent(index), np.frombuffer(data, self._input_dtype))
         self._bounds[key] = result.bound
         return InputMeasurement(kernels.merge_measurements([result])[1], result.square_sums)
 
@@ -192,31 +196,43 @@ class Workspace:
         ]
         return dict(zip(indexes, project_each_slice(challenge, slices), strict=True))
 
+    def _get_sums(self, index: int) -> Array:
+        if index in self._multipliers:
+            return np.frombuffer(self._store.get(("sums", index)), self._sum_dtype)
+        elements = self._slice_layout.locate_elements(index)
+        return np.zeros(elements.stop - elements.start, self._sum_dtype)
+
+    def _update_slice_sums(self, index: int, changes: Mapping[UpdateKey, float]) -> Array:
+        sums, multipliers = self._get_sums(index), self._multipliers.get(index, {})
+        keys = [key for key, value in changes.items() if value != multipliers.get(key, 0.0)]
+        for start in range(0, len(keys), MAX_UPDATES_PER_PASS):
+            batch = {key: changes[key] for key in keys[start : start + MAX_UPDATES_PER_PASS]}
+            terms = [(key, -multipliers.get(key, 0.0)) for key in batch] + list(batch.items())
+            updates = [
+                Term(self._get_elements(key, index), value, self._bounds.get((key, index), math.inf))
+                for key, value in terms
+                if value
+            ]
+            if self._is_masked:
+                add_masked_terms(sums, updates)
+            else:
+                kernels.add_measured_updates(sums, self._get_parent(index), updates)
+            for key in filter(batch.get, batch):
+                self._store.mark_idle((key, index))
+            self._store.write_back(("sums", index), sums.view(np.uint8).data)
+            self._multipliers[index] = multipliers
+            multipliers.update(batch)
+        return sums
+
     def update_sums(self, indexes: Iterable[int], changes: Mapping[UpdateKey, float]) -> None:
         """Give each update of `changes` that multiplier in the slices' sums. 0.0 removes it."""
         for index in indexes:
-            if index not in self._sums:
-                self._sums[index] = (MaskedSliceSum if self._is_masked else SliceSum)(self._parents[index])
-            multipliers = self._sums[index].multipliers
-            keys = [key for key, value in changes.items() if value != multipliers.get(key, 0.0)]
-            for start in range(0, len(keys), MAX_UPDATES_PER_PASS):
-                batch = {key: changes[key] for key in keys[start : start + MAX_UPDATES_PER_PASS]}
-                terms = [(key, -multipliers.get(key, 0.0)) for key in batch] + list(batch.items())
-                updates = [
-                    Term(self._get_elements(key, index), value, self._bounds.get((key, index), math.inf))
-                    for key, value in terms
-                    if value
-                ]
-                self._sums[index].add_terms(updates)
-                multipliers.update(batch)
-                for key in filter(batch.get, batch):
-                    self._store.mark_idle((key, index))
+            self._update_slice_sums(index, changes)
 
     def _complete_sum(self, index: int, multipliers: Mapping[UpdateKey, float]) -> Array:
         """Return the slice's sums, with exactly the updates of `multipliers`."""
-        summed = self._sums[index].multipliers if index in self._sums else {}
-        self.update_sums([index], {**dict.fromkeys(summed, 0.0), **multipliers})
-        return self._sums[index].values
+        removals = dict.fromkeys(self._multipliers.get(index, ()), 0.0)
+        return self._update_slice_sums(index, {**removals, **multipliers})
 
     def expand_masks(self, index: int, masks: Sequence[Mask]) -> Words:
         """Return the sum of `masks` in any slice, also one of another worker."""
@@ -230,11 +246,11 @@ class Workspace:
         if formula.expanded_masks is not None:
             total = total + formula.expanded_masks
         return unmask_slice(
-            index, self._parents[index], total, formula.masks, formula.mean_step, formula.delta_bits
+            index, self._get_parent(index), total, formula.masks, formula.mean_step, formula.delta_bits
         )
 
     def compute_elements(self, index: int, formula: Formula) -> Array:
-        parent = self._parents[index]
+        parent = self._get_parent(index)
         if not formula.multipliers:
             return parent
         output = np.empty_like(parent)

@@ -4,8 +4,7 @@ import pytest
 
 from fedvault.coordination import board, outbox, unmasking
 from fedvault.masking.seeds import compute_challenge
-from fedvault.services.aggregator import round_runner
-from fedvault.services.aggregator.slice_sums import MaskedSliceSum
+from fedvault.services.aggregator import round_runner, workspace
 from tests.simulation.rounds.masked.scenario import (
     AGGREGATOR_KINDS,
     INSPECTOR_KINDS,
@@ -95,8 +94,8 @@ def abridge_every_report(view, report, previous, receiver, original=outbox.abrid
     return original(view, report, None, receiver)
 
 
-def add_without_subtracting(slice_sum, terms):
-    slice_sum.values += sum(term.elements for term in terms if term.multiplier > 0)
+def add_without_subtracting(sums, terms):
+    sums += sum(term.elements for term in terms if term.multiplier > 0)
 
 
 @pytest.mark.parametrize(
@@ -118,8 +117,8 @@ def add_without_subtracting(slice_sum, terms):
             "wrong decision",
         ),
         (
-            MaskedSliceSum,
-            "add_terms",
+            workspace,
+            "add_masked_terms",
             add_without_subtracting,
             Scenario(trainers={0: "revoking"}),
             "false failure",
