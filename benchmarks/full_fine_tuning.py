@@ -4,7 +4,7 @@ python -m benchmarks.full_fine_tuning [--rounds 12] [--steps 2]
 
 Three members each train distilgpt2 on the texts of one topic of Debian's `fortunes`. Model 0 is the published
 checkpoint itself. FedAvg is a plain torch loop over the same batches. It needs the `transformers` extra,
-16 GB of memory, and 3 GB of disk for each round. Prints one JSON line.
+16 GB of memory, and about 30 GB of disk for 12 rounds. Prints one JSON line.
 """
 
 import argparse

@@ -6,6 +6,8 @@ from safetensors.numpy import save_file
 
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli
+from tests.support import independent_verifier
+from tests.support.independent_exports import compute_saved_tensors
 from tests.support.state_dicts import create_state, load_state, save_checkpoint
 
 STATE = create_state()
@@ -51,9 +53,12 @@ def test_sharded_checkpoint_is_averaged_and_audited(create_cluster, tmp_path, pr
     for number in (1, 2):
         parent = load_state(output / "model.safetensors")
         updates = [train_state(parent, 4 * number + index) for index in range(4)]
+        error = cluster.run_cli("submit", output, "--parent", output, home="member-00", expected_status=2)
+        assert "equals its" in error["message"]
         for index, member in enumerate(cluster.members):
             directory = save_checkpoint(tmp_path / f"{member}-{number}", updates[index], index + 1)
-            cluster.run_cli("submit", directory, "--round", number, home=member)
+            origin = ("--parent", output) if index % 2 else ("--round", number)
+            cluster.run_cli("submit", directory, *origin, home=member)
         manifest = cluster.run_cli("model", "get", "--round", number, "--wait", "--output", output)
         assert [item["clip_factor"] for item in manifest["inputs"]] == [1] * 4
         assert_mean(load_state(output / "model.safetensors"), updates)
@@ -65,6 +70,12 @@ def test_sharded_checkpoint_is_averaged_and_audited(create_cluster, tmp_path, pr
         assert np.array_equal(tensors["norm.running_var"], updates[1]["norm.running_var"])
     assert cluster.run_cli("audit", "replay", "--round", 2)["matches"]
     cluster.run_cli("audit", "export", "--round", 2, "--output", tmp_path / "bundle")
+    assert independent_verifier.verify_bundle(tmp_path / "bundle", cluster.genesis_path) == {
+        2: manifest["fingerprint"]
+    }
+    (payload_path,) = (tmp_path / "bundle").rglob(f"{manifest['fingerprint']}.safetensors")
+    expected = compute_saved_tensors(payload_path, cluster.genesis.spec.adapter_config)
+    np.testing.assert_equal(load_state(output / "model.safetensors"), expected)
     verify_bundle = "audit", "verify", tmp_path / "bundle", "--genesis", cluster.directory / "genesis.json"
     run_cli(*verify_bundle, "--model", output)
     cluster.run_cli("model", "verify", output, "--round", 2)
@@ -90,3 +101,11 @@ def test_new_task_trains_a_file_in_which_a_liar_makes_no_variance_negative(creat
     assert not load_state(output)["fresh.running_var"].any()
     assert not cluster.get_client(task="file").get_model(1).tensors["fresh.running_var"].any()
     assert "model verify" in run_cli("fingerprint", output, expected_status=2).stderr
+
+
+def test_cluster_init_takes_a_whole_model_without_a_base_model(tmp_path):
+    model = save_checkpoint(tmp_path / "model-0", STATE, 2)
+    result = run_cli("cluster", "init", tmp_path / "cluster", "--model", model, "--members", 4)
+    assert "warning" not in result.stderr
+    arguments = "cluster", "init", tmp_path / "other", "--model", model, "--base-model", model
+    assert "is a whole model" in run_cli(*arguments, expected_status=2).stderr

@@ -7,7 +7,12 @@ import numpy as np
 import safetensors
 from safetensors.numpy import save_file
 
-CONFIG = {"activation": "gelu", "model_type": "toy", "transformers_version": "5.0"}
+CONFIG = {
+    "activation": "gelu",
+    "id2label": {"0": "benign", "1": "malignant"},
+    "model_type": "toy",
+    "transformers_version": "5.0",
+}
 DTYPES = {"F32": np.float32, "F16": np.float16, "BF16": ml_dtypes.bfloat16, "I64": np.int64, "BOOL": np.bool_}
 
 

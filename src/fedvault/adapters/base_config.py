@@ -9,6 +9,7 @@ from typing import Any
 
 from fedvault.adapters.config import read_config
 from fedvault.adapters.messages import prefix_errors
+from fedvault.errors import InvalidInputError
 
 BaseConfig = dict[str, Any]
 
@@ -64,6 +65,17 @@ def _list_differences(actual: Mapping[str, Any], expected: Mapping[str, Any], pr
 def describe_file_differences(actual: BaseConfig, expected: BaseConfig) -> str:
     """Return the fields in which two results of `read_base_config` differ, or an empty string."""
     return "; ".join(_list_differences(actual, dict.fromkeys(actual) | expected, ""))
+
+
+def check_label_order(actual: object, expected: object) -> None:
+    """Raise InvalidInputError if two values of `id2label` give one label different outputs."""
+    if isinstance(actual, dict) and isinstance(expected, dict):
+        indexes = {str(label): str(index) for index, label in expected.items()}
+        for index, label in actual.items():
+            if str(expected.get(str(index))) != str(label) and str(label) in indexes:
+                raise InvalidInputError(
+                    f"id2label gives {label!r} the index {index}, expected {indexes[str(label)]}"
+                )
 
 
 def _find_part(fields: BaseConfig, model_type: str) -> BaseConfig | None:

@@ -3,11 +3,14 @@
 import zlib
 
 import numpy as np
+from blake3 import blake3
+from msgspec.structs import replace
 
 from fedvault.adapters.payload import Array, get_dtype
 from fedvault.adapters.sources import TensorSource, iterate_blocks
 from fedvault.errors import InvalidInputError
-from fedvault.formats.model_formats import Constant
+from fedvault.formats.model_formats import Constant, get_model_format, replace_model_format
+from fedvault.formats.spec import AdapterSpec
 
 
 def compress_constant(source: TensorSource) -> bytes:
@@ -26,3 +29,13 @@ def decompress_constant(constant: Constant) -> Array:
         raise InvalidInputError(
             f"the spec's constant {list(constant.names)} is malformed: {error}"
         ) from error
+
+
+def digest_constants(spec: AdapterSpec) -> AdapterSpec:
+    """Return `spec` with a hash for each constant's data, to compare: zlib's output depends on its build."""
+    model_format = get_model_format(spec)
+    constants = tuple(
+        replace(item, data=blake3(decompress_constant(item).tobytes()).digest())
+        for item in model_format.constants
+    )
+    return replace_model_format(spec, replace(model_format, constants=constants))

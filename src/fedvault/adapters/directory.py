@@ -15,8 +15,10 @@ def _has_weights(directory: Path) -> bool:
 
 
 def is_adapter_path(path: Path) -> bool:
-    """Return whether `path` is a directory with a PEFT adapter's weights, or one of that adapter's files."""
-    return path.name in (CONFIG_FILE, WEIGHTS_FILE, _PICKLE_FILE) or _has_weights(path)
+    """Return whether `path` is a PEFT adapter's directory or file, or has only adapters in subdirectories."""
+    if path.name in (CONFIG_FILE, WEIGHTS_FILE, _PICKLE_FILE) or _has_weights(path):
+        return True
+    return not any(path.glob("*.safetensors")) and any(path.glob(f"*/{WEIGHTS_FILE}"))
 
 
 def _find_only_candidate(path: Path) -> Path:

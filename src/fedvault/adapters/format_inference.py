@@ -29,20 +29,27 @@ FRESH_VARIANCE_EXPONENT = 10
 # The spec has the constants, compressed. A checkpoint with more is quantized, and so cannot be averaged.
 MAX_COMPRESSED_CONSTANT_BYTES = 2**19
 
-# The running statistics of torch, Keras, Paddle and Flax: the suffix of a variance, and that of its mean.
-_STATISTIC_SUFFIXES = {
-    "running_var": "running_mean",
-    "moving_variance": "moving_mean",
-    "._variance": "._mean",
-    ".var": ".mean",
-    "/var": "/mean",
+# The running statistics of torch, Keras, Paddle and Flax: the name of a variance, and that of its mean.
+_STATISTIC_NAMES = {
+    r"(.*)running_var": r"\1running_mean",
+    r"(.*)moving_variance": r"\1moving_mean",
+    r"(.*)\._variance": r"\1._mean",
+    r"(.*batch_stats.*\W)var": r"\1mean",
 }
 # Many published checkpoints have these buffers, which current versions of Transformers no longer save.
-_COMPUTED_BUFFER_NAME = re.compile(r"(attn|attention)\.(masked_)?bias$|rotary_emb\.inv_freq$")
+_COMPUTED_BUFFER_NAME = re.compile(r"(attn|attention)\.masked_bias$|rotary_emb\.inv_freq$")
+_CAUSAL_MASK_NAME = re.compile(r"(attn|attention)\.bias$")
 _EMBEDDING_NAME = re.compile(r"emb(?!ed_out)|wte|shared")
 _HEAD_NAME = re.compile(r"(head|decoder|out|output|output_layer|output_projection)\.weight$")
 
 Sources = Mapping[str, TensorSource]
+
+
+def _is_causal_mask(name: str, source: TensorSource) -> bool:
+    """A trained bias can have the same name and shape."""
+    if not _CAUSAL_MASK_NAME.search(name) or len(source.shape) != 4:
+        return False
+    return np.array_equal(np.unique(next(iterate_blocks(source)).astype(np.float32)), [0, 1])
 
 
 def _is_constant(name: str, source: TensorSource, kind: ModelKind) -> bool:
@@ -51,10 +58,10 @@ def _is_constant(name: str, source: TensorSource, kind: ModelKind) -> bool:
         return True
     if kind == "peft":
         return False
-    if _COMPUTED_BUFFER_NAME.search(name) and (name.endswith("inv_freq") or len(source.shape) in (0, 4)):
-        return True
     if 0 in source.shape:
         return not name.endswith("weight")
+    if (kind == "transformers" and _COMPUTED_BUFFER_NAME.search(name)) or _is_causal_mask(name, source):
+        return True
     non_finite_blocks = (block for block in iterate_blocks(source) if not is_finite(block))
     return {bool(np.isnan(block).any()) for block in non_finite_blocks} == {False}
 
@@ -121,8 +128,10 @@ def _compute_statistic_scales(sources: Sources) -> tuple[dict[str, int], tuple[s
     """
     exponents, variances = dict[str, int](), list[str]()
     for name, source in sources.items():
-        for suffix, mean_suffix in _STATISTIC_SUFFIXES.items():
-            if name.endswith(suffix) and (mean_name := name.removesuffix(suffix) + mean_suffix) in sources:
+        for pattern, mean_pattern in _STATISTIC_NAMES.items():
+            if (match := re.fullmatch(pattern, name)) and (
+                mean_name := match.expand(mean_pattern)
+            ) in sources:
                 if min(block.min() for block in iterate_blocks(source)) < 0:
                     continue
                 variance, mean = _find_magnitude(source), _find_magnitude(sources[mean_name])

@@ -47,21 +47,30 @@ def check_not_empty(sources: Sources) -> None:
 
 
 def remove_constants(sources: Sources, spec: AdapterSpec) -> dict[str, TensorSource]:
-    """Warn about a changed constant, unless it is a counter, such as BatchNorm's num_batches_tracked."""
-    constants = get_model_format(spec).map_constants()
+    """Warn about a changed or additional one, unless it is a counter, such as num_batches_tracked."""
+    model_format = get_model_format(spec)
+    constants, expected_names = model_format.map_constants(), {tensor.name for tensor in spec.tensors}
+    removed = {
+        name: source
+        for name, source in sources.items()
+        if name in constants
+        or (model_format.kind != "peft" and name not in expected_names and source.dtype.kind in "biu")
+    }
+
+    def is_unchanged(name: str) -> bool:
+        return name in constants and are_sources_equal(
+            removed[name], wrap_tensors({name: decompress_constant(constants[name])})[name]
+        )
+
     changed_names = [
-        name
-        for name, constant in constants.items()
-        if name in sources
-        and math.prod(constant.shape) > 1
-        and not are_sources_equal(sources[name], wrap_tensors({name: decompress_constant(constant)})[name])
+        name for name, item in removed.items() if math.prod(item.shape) > 1 and not is_unchanged(name)
     ]
     if changed_names:
         _logger.warning(
             "ignoring the change of %s: every model keeps the values of model 0 in these",
             describe_names("integer, boolean or infinite", changed_names),
         )
-    return {name: source for name, source in sources.items() if name not in constants}
+    return {name: source for name, source in sources.items() if name not in removed}
 
 
 def remove_tied_copies(sources: Sources, spec: AdapterSpec) -> dict[str, TensorSource]:

@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedvault.adapters import matching
-from fedvault.adapters.base_config import describe_file_differences
+from fedvault.adapters.base_config import check_label_order, describe_file_differences
 from fedvault.adapters.checkpoints import (
     GENERATION_CONFIG_FILE,
     MODEL_CONFIG_FILE,
@@ -124,6 +124,7 @@ def _check_config_file(directory: Path, spec: AdapterSpec) -> None:
                 {name: actual[name] for name in shared}, {name: expected[name] for name in shared}
             ):
                 raise InvalidInputError(f"{differences}. Train with the config of the global model")
+            check_label_order(actual.get("id2label"), expected.get("id2label"))
 
 
 def open_payload(
@@ -185,12 +186,21 @@ def check_header_length(spec: AdapterSpec) -> None:
         )
 
 
+def _check_link(path: Path) -> None:
+    """The spec publishes a config, so another organization's link must not select a private file."""
+    parent, target = path.parent.resolve(), path.resolve()
+    cache_directories = (item.parent / "blobs" for item in parent.parents if item.name == "snapshots")
+    if target.parent not in (parent, *cache_directories):
+        raise InvalidInputError(f"it links to {target}, expected a file of the checkpoint. Copy it instead")
+
+
 def _read_checkpoint_configs(directory: Path | None) -> dict[ConfigName, dict[str, Any]]:
     configs: dict[ConfigName, dict[str, Any]] = {}
     for name in (MODEL_CONFIG_FILE, GENERATION_CONFIG_FILE):
         if directory is None or not (directory / name).exists():
             break
         with prefix_errors(directory / name):
+            _check_link(directory / name)
             # `_name_or_path` can be a private path.
             fields = read_config(directory / name).items()
             configs[name] = {key: value for key, value in sorted(fields) if key != "_name_or_path"}

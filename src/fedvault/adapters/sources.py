@@ -48,18 +48,24 @@ def create_dtype_error(key: str, dtype: object) -> InvalidInputError:
     return InvalidInputError(f"tensor {key} has dtype {dtype}, expected one of {expected}")
 
 
+def _read_block(source: TensorSource, start: int, max_count: int) -> Array:
+    block = np.empty(min(math.prod(source.shape) - start, max_count), source.dtype)
+    source.read_elements(start, block)
+    return block
+
+
 def iterate_blocks(source: TensorSource) -> Iterator[Array]:
     """Yield the flat elements of `source` in new arrays of at most BLOCK_ELEMENTS."""
-    count = math.prod(source.shape)
-    for start in range(0, count, BLOCK_ELEMENTS):
-        source.read_elements(start, block := np.empty(min(count - start, BLOCK_ELEMENTS), source.dtype))
-        yield block
+    starts = range(0, math.prod(source.shape), BLOCK_ELEMENTS)
+    return (_read_block(source, start, BLOCK_ELEMENTS) for start in starts)
 
 
 def are_sources_equal(left: TensorSource, right: TensorSource) -> bool:
-    """Compare the shapes and values, in any dtypes."""
-    return left.shape == right.shape and all(
-        np.array_equal(*blocks) for blocks in zip(iterate_blocks(left), iterate_blocks(right), strict=True)
+    """Compare the shapes and values, in any dtypes. Most tensors differ within their first elements."""
+    return (
+        left.shape == right.shape
+        and np.array_equal(_read_block(left, 0, 64), _read_block(right, 0, 64))
+        and all(map(np.array_equal, iterate_blocks(left), iterate_blocks(right)))
     )
 
 

@@ -5,7 +5,7 @@ from typing import Any
 
 import torch
 
-from fedvault.adapters.base_config import list_loaded_differences
+from fedvault.adapters.base_config import check_label_order, list_loaded_differences
 from fedvault.adapters.checkpoints import MODEL_CONFIG_FILE
 from fedvault.adapters.names import normalize_state_names
 from fedvault.adapters.payload import Array
@@ -51,7 +51,10 @@ def check_whole_config(model: Any, spec: AdapterSpec) -> None:
     if hasattr(model, "peft_config"):
         raise InvalidInputError("the model has a PEFT adapter, but the task trains the whole model")
     expected, inner = get_model_format(spec).configs.get(MODEL_CONFIG_FILE), _find_transformers_model(model)
-    if expected and inner and (differences := list_loaded_differences(inner.config, expected)):
+    if not (expected and inner):
+        return
+    check_label_order(inner.config.id2label, expected.get("id2label"))
+    if differences := list_loaded_differences(inner.config, expected):
         raise InvalidInputError(
             f"the model's config differs from that of model 0: {'; '.join(differences)}. Load a global model"
         )
@@ -71,7 +74,7 @@ def check_loadable(model: Any, spec: AdapterSpec) -> None:
     addresses = {state[name].data_ptr() for name in names}
     for name in sorted(state.keys() - names - model_format.map_constants().keys()):
         is_only_name = name in model_format.aliases and model_format.aliases[name].target not in state
-        if state[name].data_ptr() not in addresses and not is_only_name:
+        if state[name].is_floating_point() and state[name].data_ptr() not in addresses and not is_only_name:
             raise InvalidInputError(
                 f"tensor {name} is not in the spec, and not tied to one that is. Tie it as model 0 does"
             )

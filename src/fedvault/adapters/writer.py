@@ -17,7 +17,7 @@ from fedvault.adapters.payload import PayloadBytes
 from fedvault.adapters.reader import open_model_files
 from fedvault.errors import DurabilityError, IntegrityError, InvalidInputError, UnavailableError
 from fedvault.formats.encoding import Buffer
-from fedvault.formats.model_formats import ModelFormat, get_model_format, replace_model_format
+from fedvault.formats.model_formats import ModelFormat, check_no_code, get_model_format, replace_model_format
 from fedvault.formats.spec import AdapterSpec
 from fedvault.runtime.files import (
     create_directory,
@@ -40,6 +40,10 @@ def _encode_config_files(spec: AdapterSpec) -> dict[str, bytes]:
     model_format = get_model_format(spec)
     if model_format.kind == "peft":
         text = replace_model_format(replace_base_digest(spec, None), ModelFormat()).adapter_config
+        # LoRA has no such field, and stored LoRA tasks precede this check.
+        if (config := json.loads(text)).get("peft_type") != "LORA":
+            with prefix_errors(f"the spec's {CONFIG_FILE}"):
+                check_no_code(config)
         return {CONFIG_FILE: text.encode()}
     return {name: json.dumps(item, indent=2).encode() for name, item in model_format.configs.items()}
 

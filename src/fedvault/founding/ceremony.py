@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedvault.adapters.base_config import describe_file_differences
 from fedvault.adapters.base_model import get_base_config, get_base_digest, replace_base_digest
+from fedvault.adapters.constants import digest_constants
 from fedvault.adapters.payload import PayloadBytes, PayloadLayout, iterate_parts
 from fedvault.adapters.payload_files import read_fingerprint, read_model_fingerprint
 from fedvault.errors import IntegrityError, InvalidInputError
@@ -299,8 +300,8 @@ def check_model(genesis: Genesis, spec: AdapterSpec, model: PayloadBytes) -> Non
         raise IntegrityError("the genesis pins no config of the base model; draft it again with --base-model")
     if config and expected_config and (differences := describe_file_differences(config, expected_config)):
         raise IntegrityError(f"the base model's config.json differs from the pinned one: {differences}")
-    is_equal = replace_base_digest(spec, None) == replace_base_digest(genesis.spec, None)
-    if not is_equal or genesis.update_length != PayloadLayout(spec).length:
+    actual, expected = (digest_constants(replace_base_digest(item, None)) for item in (spec, genesis.spec))
+    if actual != expected or genesis.update_length != PayloadLayout(spec).length:
         raise IntegrityError("the adapter spec in the genesis differs from model 0's dtype or config")
 
 

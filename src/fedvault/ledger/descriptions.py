@@ -1,5 +1,6 @@
 """Proposed changes as people read them. An approver sees every value that it signs."""
 
+import re
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -24,6 +25,9 @@ _STATE_VERBS = {
     "paused": "pause",
     "finished": "permanently finish",
 }
+
+# The base64 text of a constant tensor in a spec, which can have tens of kilobytes.
+_CONSTANT_DATA = re.compile(r'(?<="data": ")[A-Za-z\d+/=]{64,}')
 
 
 def flatten_parameters(values: dict[str, Any]) -> dict[str, Any]:
@@ -96,7 +100,7 @@ def _describe_new_task(config: TaskConfig) -> list[str]:
         lines += [
             f"model 0 is {definition.model_fingerprint.hex()}",
             f"updates have {len(spec.tensors)} tensors with {spec.element_count} elements of {spec.dtype}",
-            f"adapter_config = {' '.join(spec.adapter_config.split())}",
+            f"adapter_config = {' '.join(_CONSTANT_DATA.sub('...', spec.adapter_config).split())}",
         ]
     lines.append(", ".join(f"{name} = {value}" for name, value in values.items() if value is not None))
     return lines + _describe_participants(config.task.participants or ())

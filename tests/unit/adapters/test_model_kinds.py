@@ -2,7 +2,11 @@
 
 import base64
 import json
+import shutil
+import tracemalloc
 import zlib
+from functools import partial
+from types import SimpleNamespace
 
 import ml_dtypes
 import numpy as np
@@ -14,11 +18,14 @@ from safetensors.numpy import save_file
 
 from fedvault.adapters.exports import decode_tensors
 from fedvault.adapters.payload import PayloadFile, PayloadLayout
+from fedvault.adapters.payload_files import read_model_fingerprint
 from fedvault.adapters.reader import build_payload, create_spec, open_initial_model, open_payload
 from fedvault.adapters.writer import save_adapter
-from fedvault.errors import InvalidInputError
+from fedvault.errors import IntegrityError, InvalidInputError
 from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.spec import AdapterSpec
+from fedvault.founding.ceremony import check_model
+from tests.cluster.harness import SMALL_MODEL
 from tests.support.state_dicts import CONFIG, create_state, load_state, save_checkpoint
 
 STATE = create_state()
@@ -115,6 +122,7 @@ EQUIVALENT_STATES = {
     },
     "counted": STATE | {"norm.num_batches_tracked": np.array(99)},
     "no_buffers": remove_tensors("position_ids", "norm.num_batches_tracked"),
+    "other_counter": STATE | {"step": np.array(7)},
     "no_head": remove_tensors("lm_head.weight"),
     "no_embedding": remove_tensors("embed.weight"),
     "third_name": STATE | {"decoder.weight": STATE["embed.weight"]},
@@ -238,6 +246,10 @@ SHARD, INDEX = "model-00002-of-00003.safetensors", "model.safetensors.index.json
             lambda path: replace_text(path / "config.json", "gelu", "relu"),
             'activation is "relu", expected "gelu"',
         ),
+        (
+            lambda path: replace_text(path / "config.json", '"0"', '"2"'),
+            "gives 'benign' the index 2, expected 0",
+        ),
         (replace_with_pickle, "pytorch_model.bin: this is a pickle file"),
     ],
 )
@@ -270,6 +282,76 @@ def test_config_that_selects_code_is_refused(tmp_path, fields):
 def test_other_side_files_stay_out_of_the_spec(tmp_path, spec):
     (save_checkpoint(tmp_path / "other", STATE) / "modeling.py").write_text("raise SystemExit")
     assert create_spec(tmp_path / "other")[0] == spec
+
+
+def test_config_may_link_only_into_the_hub_cache(tmp_path, spec):
+    (tmp_path / "snapshots").mkdir()
+    directory = save_checkpoint(tmp_path / "snapshots" / "commit", STATE)
+    (tmp_path / "blobs").mkdir()
+    (directory / "config.json").rename(tmp_path / "blobs" / "hash")
+    (directory / "config.json").symlink_to("../../blobs/hash")
+    assert create_spec(directory)[0] == spec
+    (tmp_path / "private.json").write_text('{"token": "secret"}')
+    (directory / "generation_config.json").symlink_to(tmp_path / "private.json")
+    with pytest.raises(InvalidInputError, match=r"generation_config\.json: it links to"):
+        create_spec(directory)
+
+
+def test_adapter_config_that_trusts_remote_code_is_never_written(tmp_path, spec):
+    config = json.dumps({"peft_type": "PROMPT_TUNING", "tokenizer_kwargs": {"trust_remote_code": True}})
+    with pytest.raises(InvalidInputError, match="trust_remote_code"):
+        save_adapter(
+            tmp_path / "output", build_payload(STATE, spec), AdapterSpec("float32", spec.tensors, config)
+        )
+
+
+def test_update_may_lack_the_buffers_of_a_published_checkpoint(tmp_path, spec):
+    buffers = {
+        "h.0.attn.bias": np.tri(9, dtype=np.float32)[None, None],
+        "h.0.attn.masked_bias": np.array(-1e4, np.float32),
+    }
+    published_spec, payload = create_spec(save_checkpoint(tmp_path / "published", STATE | buffers))
+    assert build_payload(STATE, published_spec) == payload
+
+
+def test_parameters_that_resemble_buffers_are_trained_unscaled(tmp_path):
+    state = {name: np.zeros((1, 1, 4, 4), np.float32) for name in ("attn.bias", "prior.mean", "prior.var")}
+    save_file(state, tmp_path / "state.safetensors")
+    spec = create_spec(tmp_path / "state.safetensors")[0]
+    update = {name: values - 1 for name, values in state.items()}
+    tensors = PayloadLayout(spec).get_tensors(build_payload(update, spec))
+    np.testing.assert_equal([tensors, decode_tensors(spec, tensors)], [update, update])
+
+
+def test_founder_compares_the_values_of_constants_whatever_its_zlib_writes(tmp_path, spec, monkeypatch):
+    payload = build_payload(STATE, spec)
+    fingerprint = read_model_fingerprint(payload, spec)
+    genesis = SimpleNamespace(version=4, spec=spec, model_fingerprint=fingerprint, update_length=len(payload))
+    monkeypatch.setattr(zlib, "compressobj", partial(lambda create, level: create(1), zlib.compressobj))
+    assert create_spec(tmp_path / "model-0")[0] != spec
+    check_model(genesis, *create_spec(tmp_path / "model-0"))
+    other = save_checkpoint(tmp_path / "other", STATE | {"position_ids": STATE["position_ids"] + 1})
+    with pytest.raises(IntegrityError, match="spec in the genesis differs"):
+        check_model(genesis, *create_spec(other))
+
+
+def test_adapter_in_a_subdirectory_of_a_trainer_checkpoint_is_model_0(tmp_path):
+    shutil.copytree(SMALL_MODEL, tmp_path / "named")
+    (tmp_path / "optimizer.pt").touch()
+    assert create_spec(tmp_path) == create_spec(SMALL_MODEL)
+
+
+def test_memory_is_a_fraction_of_one_tensor_in_both_directions(tmp_path):
+    save_file(STATE | {"large": np.ones(2**25, np.float16)}, tmp_path / "large.safetensors")
+    tracemalloc.start()
+    try:
+        spec, payload = open_initial_model(tmp_path / "large.safetensors")
+        save_adapter(tmp_path / "output", payload, spec)
+        update = open_payload(tmp_path / "output", spec)
+        assert read_model_fingerprint(update, spec) == read_model_fingerprint(payload, spec)
+        assert tracemalloc.get_traced_memory()[1] < len(payload) / 5
+    finally:
+        tracemalloc.stop()
 
 
 def create_constant(**fields):

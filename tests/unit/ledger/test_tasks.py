@@ -239,6 +239,12 @@ def test_task_count_is_limited(scenario):
             {"definition": TaskDefinition.from_spec(replace(TASK_SPEC, tensors=tensors), bytes(32))}
             for tensors in ((), TASK_SPEC.tensors * 2, (TensorSpec("a", (2**20, 2**20)),))
         ),
+        {
+            "definition": TaskDefinition.from_spec(
+                replace(TASK_SPEC, adapter_config='{"fedvault_format": {"configs": {"../a.py": {}}}}'),
+                bytes(32),
+            )
+        },
     ],
 )
 def test_invalid_task_is_refused_at_once(scenario, fields):
