@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
+from fedvault import RefusedError
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli
 from tests.support import independent_verifier
@@ -20,10 +21,9 @@ def train_state(parent, seed):
     for name in sorted(parent.keys() - CONSTANT_NAMES):
         change = generator.normal(0, 0.01, parent[name].shape) + (200 if name.endswith("running_var") else 0)
         state[name] = np.asarray(parent[name] + change).astype(parent[name].dtype)
-    return state | {
-        "lm_head.weight": state["embed.weight"].copy(),
-        "norm.num_batches_tracked": np.array(seed),
-    }
+    if "lm_head.weight" in state:
+        state |= {"lm_head.weight": state["embed.weight"].copy(), "norm.num_batches_tracked": np.array(seed)}
+    return state
 
 
 def assert_mean(model, updates):
@@ -83,24 +83,77 @@ def test_sharded_checkpoint_is_averaged_and_audited(create_cluster, tmp_path, pr
     run_cli(*verify_bundle, "--model", tmp_path / "member-00-2", expected_status=1)
 
 
-def test_new_task_trains_a_file_in_which_a_liar_makes_no_variance_negative(create_cluster, tmp_path):
+def create_file_task(cluster, name, path, *options):
+    """Return the new task's model 0."""
+    execute_proposal(cluster, "--create-task", name, "--model", path, *options)
+    return cluster.get_client(task=name).wait_for_model(0, TIMEOUT)
+
+
+def submit_updates(cluster, parent, updates):
+    for member, update in zip(cluster.members, updates, strict=True):
+        cluster.get_client(member, parent.task).submit_update(update, parent=parent, timeout=TIMEOUT)
+    return cluster.get_client("member-01", parent.task).wait_for_model(parent.next_round, TIMEOUT)
+
+
+@pytest.mark.parametrize(
+    ("options", "negative_count"),
+    [
+        (("--privacy", "masked"), 1),
+        (("--privacy", "plaintext"), 1),
+        (("--privacy", "plaintext", "--set", "rule", "trimmed_mean"), 3),
+    ],
+)
+def test_variance_keeps_a_sixteenth_of_its_parent(create_cluster, tmp_path, options, negative_count):
+    """The tensor `a` moves the variance across the border of two slices."""
     cluster = create_cluster(aggregation={"privacy": "masked"})
-    save_file(STATE, tmp_path / "model-0.safetensors")
-    execute_proposal(
-        cluster, "--create-task", "file", "--model", tmp_path / "model-0.safetensors", "--privacy", "masked"
-    )
-    parent = cluster.get_client(task="file").wait_for_model(0, TIMEOUT)
-    for index, member in enumerate(cluster.members):
-        update = train_state(parent.tensors, index) | {
-            "fresh.running_var": np.full(8, 1 if index else -200, np.float32)
-        }
-        cluster.get_client(member, "file").submit_update(update, parent=parent, timeout=TIMEOUT)
-    output = tmp_path / "model-1.safetensors"
-    manifest = cluster.run_cli("model", "get", "--task", "file", "--round", 1, "--wait", "--output", output)
-    assert len(manifest["inputs"]) == 4
-    assert not load_state(output)["fresh.running_var"].any()
-    assert not cluster.get_client(task="file").get_model(1).tensors["fresh.running_var"].any()
+    state = {"a": np.zeros(32756, np.float32)} | {name: STATE[name] for name in STATE if "fresh" in name}
+    save_file(state, tmp_path / "model-0.safetensors")
+    parent = create_file_task(cluster, "file", tmp_path / "model-0.safetensors", *options)
+    updates = [
+        train_state(state, index) | {"fresh.running_var": state["fresh.running_var"]} for index in range(4)
+    ]
+    for update in updates[:negative_count]:
+        update["fresh.running_var"] = np.array([-4, 1] * 4, np.float32)
+    model = submit_updates(cluster, parent, updates)
+    assert len(model.manifest.inputs) == 4
+    assert model.tensors["fresh.running_var"].tolist() == [1 / 16, 1] * 4
+    assert model.tensors["a"].min() < 0
+    output, options = tmp_path / "model-1.safetensors", ("--task", "file", "--round", 1)
+    cluster.run_cli("model", "get", *options, "--output", output)
+    np.testing.assert_equal(load_state(output), model.tensors)
     assert "model verify" in run_cli("fingerprint", output, expected_status=2).stderr
+    assert cluster.run_cli("audit", "replay", *options)["matches"]
+    cluster.run_cli("audit", "export", *options, "--output", tmp_path / "bundle")
+    run_cli("audit", "verify", tmp_path / "bundle", "--genesis", cluster.genesis_path, "--model", output)
+    assert independent_verifier.verify_bundle(tmp_path / "bundle", cluster.genesis_path) == {
+        1: model.fingerprint
+    }
+
+
+@pytest.mark.parametrize("privacy", ["masked", "plaintext"])
+def test_update_is_refused_in_a_task_that_gives_it_other_scales(create_cluster, tmp_path, privacy):
+    state = {name: item.astype(np.float32) if item.itemsize == 2 else item for name, item in STATE.items()}
+    save_file(state, tmp_path / "model-0.safetensors")
+    cluster = create_cluster(
+        model=tmp_path / "model-0.safetensors", aggregation={"privacy": "masked", "initial_bound": 100}
+    )
+    model = cluster.get_client().get_model()
+    for number in (1, 2):
+        parent, updates = model, [train_state(model.tensors, 4 * number + index) for index in range(4)]
+        model = submit_updates(cluster, parent, updates)
+    parent.save(tmp_path / "model-1.safetensors")
+    second_parent = create_file_task(
+        cluster, "second", tmp_path / "model-1.safetensors", "--privacy", privacy
+    )
+    assert second_parent.fingerprint != parent.fingerprint
+    client = cluster.get_client("member-00", "second")
+    halved = updates[0] | {
+        name: (updates[0][name] + parent.tensors[name]) / 2 for name in state.keys() - CONSTANT_NAMES
+    }
+    for update in updates[0], halved:
+        with pytest.raises(RefusedError, match="nearly equals"):
+            client.submit_update(update, parent=second_parent, timeout=TIMEOUT)
+    client.submit_update(train_state(parent.tensors, 99), parent=second_parent, timeout=TIMEOUT)
 
 
 def test_cluster_init_takes_a_whole_model_without_a_base_model(tmp_path):

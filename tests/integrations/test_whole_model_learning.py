@@ -27,10 +27,9 @@ def test_full_fine_tune_through_trainer_reaches_the_loss_of_fedavg(tmp_path):
 @pytest.mark.parametrize("pixel_scale", [1, 255])
 def test_fresh_batch_norms_through_flower_reach_the_loss_of_fedavg(tmp_path, pixel_scale):
     generator = torch.Generator().manual_seed(0)
-    labels, patterns = torch.arange(700) % 10, torch.rand(10, 3, 16, 16, generator=generator)
-    images = pixel_scale * (patterns[labels] + torch.rand(700, 3, 16, 16, generator=generator)) / 2
-    experiment = batch_norm.Experiment(images, labels, seed=1, round_count=5, sizes=(150,) * 4)
+    labels, patterns = torch.arange(1300) % 10, torch.rand(10, 3, 16, 16, generator=generator)
+    images = pixel_scale * (patterns[labels] + torch.rand(1300, 3, 16, 16, generator=generator)) / 2
+    experiment = batch_norm.Experiment(images, labels, seed=1, round_count=6, sizes=(300,) * 4)
     result, expected = batch_norm.run_masked_rounds(experiment, tmp_path), batch_norm.run_fedavg(experiment)
-    print(result, expected)
     assert expected["loss"] < 0.5
     assert result["excluded_count"] == 0 and result["loss"] < 1.3 * expected["loss"]

@@ -29,7 +29,7 @@ from tests.support import independent_masking as masking
 EPOCH, VIEW, HEIGHT, PARENT = range(4)
 RECORDS_ROOT, STATE_DIGEST, HISTORY_ROOT, NEXT_VALIDATORS, IS_TRAILER = range(6, 11)
 FIRST_INDEX = 4
-STATE_FIELD_COUNTS = 6, 15, 16, 19
+STATE_FIELD_COUNTS = 6, 15, 16, 20
 SEGMENT_ELEMENTS = 32768
 DTYPES = {"float32": ("F32", 4), "float16": ("F16", 2), "bfloat16": ("BF16", 2), "uint32": ("U32", 4)}
 # The types of changes that affect no weight, committee or aggregator key.
@@ -532,6 +532,17 @@ class MaskedTask:
             self.later_norms = norms
 
 
+def raise_variances(spec, parent, model):
+    _, tensors, adapter_config = spec
+    names, start = json.loads(adapter_config or "{}").get("fedvault_format", {}).get("nonnegative", ()), 0
+    for name, shape in sorted(tensors):
+        part = slice(start, start := start + math.prod(shape))
+        if name in names:
+            floors = parent[part] / np.float32(16)
+            model[part] = np.where(model[part] < floors, floors, model[part])
+    return model
+
+
 def reproduce_models(directory, genesis, rounds, opening_parent, erased, masked_task):
     dtype, tensors, _ = genesis["spec"]
     layout, model_layout = Layout(tensors, dtype), Layout(tensors, "float32")
@@ -585,7 +596,10 @@ def reproduce_models(directory, genesis, rounds, opening_parent, erased, masked_
             masked_task.advance_baseline(ended)
         if elements is None:
             continue
-        require(model == model_layout.header + elements.astype("<f4").tobytes(), "model fingerprint")
+        elements = raise_variances(
+            genesis["spec"], model_layout.decode_elements(parent).astype("<f4"), elements.astype("<f4")
+        )
+        require(model == model_layout.header + elements.tobytes(), "model fingerprint")
         fingerprints[round_number] = fingerprint.hex()
     return fingerprints
 

@@ -3,7 +3,7 @@
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any, cast
 
 import numpy as np
@@ -102,6 +102,14 @@ def _find_stored_aliases(sources: Sources) -> dict[str, Alias]:
     return {}
 
 
+def map_statistic_names(names: Collection[str]) -> dict[str, str]:
+    """Return the name of its running mean for each of `names` that is a running variance."""
+    matches = (
+        (re.fullmatch(pattern, name), mean) for name in names for pattern, mean in _STATISTIC_NAMES.items()
+    )
+    return {match[0]: match.expand(mean) for match, mean in matches if match and match.expand(mean) in names}
+
+
 def guess_tied_name(name: str, spec: AdapterSpec) -> str | None:
     """Return the tensor of `spec` that `name` usually shares: save_pretrained records no tied name."""
     if name.endswith(".decoder.bias"):
@@ -127,18 +135,13 @@ def _compute_statistic_scales(sources: Sources) -> tuple[dict[str, int], tuple[s
     An optimizer moves a parameter by about the learning rate, whatever its magnitude, so that has no scale.
     """
     exponents, variances = dict[str, int](), list[str]()
-    for name, source in sources.items():
-        for pattern, mean_pattern in _STATISTIC_NAMES.items():
-            if (match := re.fullmatch(pattern, name)) and (
-                mean_name := match.expand(mean_pattern)
-            ) in sources:
-                if min(block.min() for block in iterate_blocks(source)) < 0:
-                    continue
-                variance, mean = _find_magnitude(source), _find_magnitude(sources[mean_name])
-                is_fresh = variance in (0, 1) and mean == 0
-                exponents[name] = FRESH_VARIANCE_EXPONENT if is_fresh else _compute_exponent(variance)
-                exponents[mean_name] = max(_compute_exponent(mean), exponents[name] // 2)
-                variances.append(name)
+    for name, mean_name in map_statistic_names(sources).items():
+        if min(block.min() for block in iterate_blocks(sources[name])) >= 0:
+            variance, mean = _find_magnitude(sources[name]), _find_magnitude(sources[mean_name])
+            is_fresh = variance in (0, 1) and mean == 0
+            exponents[name] = FRESH_VARIANCE_EXPONENT if is_fresh else _compute_exponent(variance)
+            exponents[mean_name] = max(_compute_exponent(mean), exponents[name] // 2)
+            variances.append(name)
     return {name: value for name, value in sorted(exponents.items()) if value}, tuple(variances)
 
 

@@ -1,17 +1,23 @@
 """The elements of a payload that may be in a file, in ranges and in another dtype."""
 
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
 
+from fedvault.adapters.format_inference import map_statistic_names
 from fedvault.adapters.payload import Array, PayloadBytes, PayloadLayout
 from fedvault.adapters.payload_reader import PayloadReader
+from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.spec import AdapterSpec
 
 # A block and its temporary arrays fit in the CPU cache.
 BLOCK_ELEMENTS = 2**17
+# Different trainings change the statistics alike, so these must not dominate a comparison of two updates.
+COMPARED_VARIANCE_EXPONENT = 20
 
 
 class PayloadElements:
@@ -45,10 +51,32 @@ class _PayloadTensor:
         target[:] = self.elements[self.offset + start : self.offset + start + len(target)]
 
 
-def convert_payload(spec: AdapterSpec, payload: PayloadBytes, dtype: str) -> PayloadReader:
-    """Return a payload of `spec` in `dtype`. A read raises InvalidInputError if its conversion is lossy."""
-    elements = PayloadElements(layout := PayloadLayout(spec), payload)
-    sources = {
+def _wrap_payload(layout: PayloadLayout, payload: PayloadBytes) -> dict[str, _PayloadTensor]:
+    elements = PayloadElements(layout, payload)
+    return {
         name: _PayloadTensor(shape, layout.dtype, elements, start) for name, shape, start, _ in layout.ranges
     }
-    return PayloadReader(sources, PayloadLayout(spec, dtype), {})
+
+
+def convert_payload(spec: AdapterSpec, payload: PayloadBytes, dtype: str) -> PayloadReader:
+    """Return a payload of `spec` in `dtype`. A read raises InvalidInputError if its conversion is lossy."""
+    return PayloadReader(_wrap_payload(PayloadLayout(spec), payload), PayloadLayout(spec, dtype), {})
+
+
+@lru_cache(maxsize=32)
+def compute_rescaling(spec: AdapterSpec) -> dict[str, int]:
+    """Return the exponents that replace the scales of `spec` by ones that depend only on the tensors' names.
+
+    Two tasks can give the same tensors other scales, and a home must still recognize its update.
+    """
+    exponents = Counter[str]()
+    for variance, mean in map_statistic_names({tensor.name for tensor in spec.tensors}).items():
+        exponents.update({variance: COMPARED_VARIANCE_EXPONENT, mean: COMPARED_VARIANCE_EXPONENT // 2})
+    exponents.subtract(get_model_format(spec).scale_exponents)
+    return {name: exponent for name, exponent in exponents.items() if exponent}
+
+
+def rescale_payload(spec: AdapterSpec, payload: PayloadBytes, dtype: str | None = None) -> PayloadReader:
+    """Return `payload`, which has `dtype`, in float32 and with the scales of `compute_rescaling`."""
+    sources = _wrap_payload(PayloadLayout(spec, dtype), payload)
+    return PayloadReader(sources, PayloadLayout(spec, "float32"), compute_rescaling(spec), check_finite=False)

@@ -4,6 +4,7 @@ from pathlib import Path
 
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.aggregation import kernels
+from fedvault.aggregation.floors import VarianceFloors
 from fedvault.aggregation.outcome import Assessment, get_multiplier
 from fedvault.aggregation.rules import compute_divisor
 from fedvault.audit import masked_rounds
@@ -127,7 +128,9 @@ class BundleMeasurer:
         pending = {
             key: self._workers.start_hashing(file) for key, file in files.items() if ended.config.version == 1
         }
-        computation = _create_computation(ended, manifest, files)
+        computation = _create_computation(
+            ended, manifest, files, VarianceFloors.from_spec(self._definition.spec)
+        )
         file_results, recomputed = self._workers.run_computation(computation)
         assessments = {}
         for key, result in zip(files, file_results, strict=True):
@@ -147,7 +150,7 @@ class BundleMeasurer:
 
 
 def _create_computation(
-    ended: EndedRound, manifest: Manifest, files: dict[PayloadKey, PayloadFile]
+    ended: EndedRound, manifest: Manifest, files: dict[PayloadKey, PayloadFile], floors: VarianceFloors
 ) -> Computation:
     """Assume the manifest's clip factors and exclusions. The same pass measures what confirms them.
 
@@ -165,6 +168,7 @@ def _create_computation(
         measured_only=others[len(inputs) : update_count],
         hashed_only=others[update_count:],
         has_model=bool(manifest.model and inputs),
+        floors=floors,
     )
 
 

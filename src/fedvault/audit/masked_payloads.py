@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from fedvault.aggregation.floors import VarianceFloors
 from fedvault.audit.payloads import FileResult, Workers
 from fedvault.formats.blobs import PayloadShape, get_parts
 from fedvault.formats.masking import DeltaBits
@@ -57,12 +58,14 @@ class Unmasking:
     masks: Sequence[Mask]
     mean_step: float
     delta_bits: DeltaBits
+    floors: VarianceFloors
 
     def compute_slice(
         self, index: int, parent: NDArray[np.float32], masked_sum: Words
     ) -> tuple[NDArray[np.float32], int]:
         """Return the model's elements, and the sum of the squares of the unmasked sum."""
         result = unmask_slice(index, parent, masked_sum, self.masks, self.mean_step, self.delta_bits)
+        self.floors.raise_values(self.layout.locate_elements(index).start, parent, result.elements)
         return result.elements, result.square_sum
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 
+from fedvault.aggregation.floors import VarianceFloors
 from fedvault.aggregation.outcome import Assessment
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.audit.chain import EndedRound, MaskedEnd
@@ -48,6 +49,7 @@ def create_unmasking(definition: Definition, ended: EndedRound, masked: MaskedEn
         masks,
         masked.parameters.compute_mean_step(inputs),
         masked.parameters.delta_bits,
+        VarianceFloors.from_spec(definition.spec),
     )
 
 

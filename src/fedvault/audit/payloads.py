@@ -23,6 +23,7 @@ from blake3 import blake3
 
 from fedvault.adapters.payload import Array, PayloadLayout, allocate_buffer, get_dtype
 from fedvault.aggregation import kernels
+from fedvault.aggregation.floors import NO_FLOORS, VarianceFloors
 from fedvault.audit.bundle import open_regular_file
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import get_parts
@@ -71,6 +72,7 @@ class Computation:
     hashed_only: Sequence[PayloadFile] = ()
     has_model: bool = False
     output_path: Path | None = None
+    floors: VarianceFloors = NO_FLOORS
 
     @property
     def files(self) -> list[PayloadFile]:
@@ -168,6 +170,7 @@ def compute_slice(
             hasher.update(data := _read_bytes(file.path, offset, buffer[: count * shape.element_bytes]))
             arrays.append(np.frombuffer(data, file.layout.dtype))
         range_measurements, output = _compute_range(computation, arrays)
+        computation.floors.raise_values(start, arrays[0][: len(output)], output)
         model_hasher.update(output.view(np.uint8).data)
         if computation.output_path:
             with open(computation.output_path, "r+b") as output_file:

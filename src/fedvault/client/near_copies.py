@@ -30,6 +30,7 @@ from fedvault.ledger.authorization import RETRAINING_ADVICE
 from fedvault.runtime.tasks import gather_all
 
 if TYPE_CHECKING:
+    from fedvault.adapters.payload import PayloadBytes
     from fedvault.masking.sender import ElementReader
 
 # The radius of a near copy, as a fraction of an update's distance from its parent. The same training on other
@@ -69,7 +70,6 @@ class NearCopyCheck:
         round_state = pinned.state
         assert round_state.parent is not None
         self._session, self._round_state, self._update = session, round_state, update
-        self._log = SketchLog(session.home, round_state.parent.fingerprint)
         self._recent_log = SketchLog(session.home, None)
         self._privacy_log = PrivacyLog(session.home, "masked" if pinned.masked_round else "plaintext")
         self._context = pinned.context
@@ -129,10 +129,31 @@ class NearCopyCheck:
 
     async def _read_parent_elements(self) -> "ElementReader":
         parent = await read_parent_payload(self._session, self._round_state, self._update)
-        return view_elements(self._session.definition.spec, parent, "float32")
+        return self._view_values(parent, "float32")
 
     def _get_update_elements(self) -> "ElementReader":
-        return view_elements(self._session.definition.spec, self._update.payload)
+        return self._view_values(self._update.payload)
+
+    def _view_values(self, payload: "PayloadBytes", dtype: str | None = None) -> "ElementReader":
+        from fedvault.adapters.payload_elements import compute_rescaling, rescale_payload
+
+        if compute_rescaling(spec := self._session.definition.spec):
+            return rescale_payload(spec, payload, dtype).elements
+        return view_elements(spec, payload, dtype)
+
+    async def _open_parent_log(self) -> SketchLog:
+        """Return the log of the parent's values, whatever scales its task gives them."""
+        from fedvault.adapters.payload_elements import compute_rescaling, rescale_payload
+        from fedvault.adapters.payload_files import read_model_fingerprint
+
+        assert self._round_state.parent is not None
+        fingerprint = self._round_state.parent.fingerprint
+        if compute_rescaling(spec := self._session.definition.spec):
+            parent = await read_parent_payload(self._session, self._round_state, self._update)
+            fingerprint = await asyncio.to_thread(
+                read_model_fingerprint, rescale_payload(spec, parent, "float32"), spec
+            )
+        return SketchLog(self._session.home, fingerprint)
 
     def _compute_sketch(self, elements: "ElementReader") -> bytes:
         """A masked round needs BLAS anyway."""
@@ -202,7 +223,7 @@ class NearCopyCheck:
             sketch = await asyncio.to_thread(self._compute_sketch, self._get_update_elements())
             entry = SketchEntry(self._round_state.round_id, self._update.fingerprint, sketch)
             for log, is_near_copy in (
-                (self._log, self._has_same_direction),
+                (await self._open_parent_log(), self._has_same_direction),
                 (self._recent_log, self._has_same_values),
             ):
                 await self._add_entry(log, entry, None if skips_checks else is_near_copy)

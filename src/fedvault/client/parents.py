@@ -175,15 +175,17 @@ def _find_magnitude(elements: "PayloadElements") -> float:
     return max((abs(float(extreme[0])) for extreme in extremes), default=0.0)
 
 
-def _check_differences(elements: "PayloadElements", parent: "PayloadElements") -> None:
+def _check_differences(spec: AdapterSpec, elements: "PayloadElements", parent: "PayloadElements") -> None:
     from fedvault.aggregation.kernels import DELTA_LIMIT, measure_update
 
     for name, _, start, end in elements.layout.ranges:
         blocks = zip(parent.iterate_blocks(start, end), elements.iterate_blocks(start, end), strict=True)
         if any(measure_update(*pair).out_of_range for pair in blocks):
+            exponent = get_model_format(spec).scale_exponents.get(name, 0)
+            cause = ", or model 0's running statistics are far from those of your data" if exponent else ""
             raise InvalidInputError(
-                f"tensor {name} differs from the parent by {DELTA_LIMIT:g} or more, so the update would be "
-                "excluded as out_of_range. The training may have diverged"
+                f"tensor {name} differs from the parent by {DELTA_LIMIT * 2**exponent:g} or more, so the "
+                f"update would be excluded as out_of_range. The training may have diverged{cause}"
             )
 
 
@@ -200,7 +202,7 @@ async def check_range(session: Session, round_state: RoundState, update: NewUpda
         parent_magnitude = await asyncio.to_thread(_find_magnitude, view_elements(spec, parent, "float32"))
     if await asyncio.to_thread(_find_magnitude, elements) + parent_magnitude >= DELTA_LIMIT:
         parent = await read_parent_payload(session, round_state, update)
-        await asyncio.to_thread(_check_differences, elements, view_elements(spec, parent, "float32"))
+        await asyncio.to_thread(_check_differences, spec, elements, view_elements(spec, parent, "float32"))
 
 
 def _count_changes(elements: "PayloadElements", parent: "PayloadElements", max_count: int) -> int:

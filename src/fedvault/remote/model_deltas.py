@@ -8,6 +8,7 @@ from itertools import starmap
 
 import numpy as np
 
+from fedvault.aggregation.floors import VarianceFloors
 from fedvault.errors import FedvaultError, IntegrityError
 from fedvault.formats.config import Endpoint
 from fedvault.formats.definitions import Definition
@@ -77,6 +78,7 @@ class DeltaDownload:
         self._shape, self._delta_bits = definition.model_shape, delta_bits
         self._round_id, self._parent, self._buffers = round_id, open_spool(parent), buffers
         self._draft, self._has_table = draft or PayloadDraft(len(parent), buffers), asyncio.Event()
+        self._floors = VarianceFloors.from_spec(definition.spec)
         self._cipher: BlobCipher | None = None
         self._table: VerifiedTable
         # The hashes of the slices that were computed before the table arrived.
@@ -87,9 +89,9 @@ class DeltaDownload:
         offsets, delta = self._shape.locate_slice(index), cipher.decrypt_delta(index, body)
         parent_parts = [self._parent.read_range(item.start, item.stop) for item in offsets]
         parts = self._draft.get_outputs(index, offsets)
-        apply_delta(
-            np.frombuffer(parent_parts[0], "<f4"), delta, np.frombuffer(parts[0], "<f4"), self._delta_bits
-        )
+        parent, model = np.frombuffer(parent_parts[0], "<f4"), np.frombuffer(parts[0], "<f4")
+        apply_delta(parent, delta, model, self._delta_bits)
+        self._floors.raise_values(index * self._shape.slice_elements, parent, model)
         # All models of a task have one header.
         parts[1][:] = parent_parts[1]
         return hash_slice(parts)

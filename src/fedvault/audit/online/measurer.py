@@ -13,6 +13,7 @@ import numpy as np
 
 from fedvault.adapters.payload import PayloadLayout, allocate_buffer
 from fedvault.aggregation import kernels
+from fedvault.aggregation.floors import VarianceFloors
 from fedvault.aggregation.outcome import Assessment, get_multiplier
 from fedvault.aggregation.rules import compute_divisor
 from fedvault.audit import masked_rounds
@@ -88,7 +89,7 @@ class _UpdateConsumer:
 
 
 def _finalize_mean(
-    layout: PayloadLayout, parent: SharedArray, sums: SharedArray, divisor: float
+    layout: PayloadLayout, parent: SharedArray, sums: SharedArray, divisor: float, floors: VarianceFloors
 ) -> memoryview:
     parent_elements, sum_elements = map_elements(parent, layout), map_array(sums, "<i8")
     payload = allocate_buffer(layout.length)
@@ -99,6 +100,7 @@ def _finalize_mean(
         # The exclusions are not verified yet, so any value may be non-finite.
         with np.errstate(all="ignore"):
             kernels.finalize_mean(sum_elements[part], parent_elements[part], divisor, output[part])
+    floors.raise_values(0, parent_elements, output)
     return payload
 
 
@@ -121,6 +123,7 @@ class LiveMeasurer:
         self._cluster, self._readers, self._definition = cluster, readers, cluster.session.definition
         self._update_layout = PayloadLayout(self._definition.spec)
         self._model_layout = PayloadLayout(self._definition.spec, "float32")
+        self._floors = VarianceFloors.from_spec(self._definition.spec)
         # The last unreadable model that has been recomputed, by round. It is usually the next parent.
         self._recovered_models: dict[int, memoryview] = {}
 
@@ -203,7 +206,13 @@ class LiveMeasurer:
         ):
             write_array(model, memoryview(layout.header))
             workers.run_computation(
-                Computation(PayloadFile(parent.path, layout), inputs, has_model=True, output_path=model.path)
+                Computation(
+                    PayloadFile(parent.path, layout),
+                    inputs,
+                    has_model=True,
+                    output_path=model.path,
+                    floors=self._floors,
+                )
             )
             return memoryview(model.path.read_bytes())
 
@@ -255,7 +264,9 @@ class LiveMeasurer:
             if copies:
                 model = self._compute_trimmed_mean(parent, copies)
             elif inputs:
-                model = _finalize_mean(layout, parent, sums, compute_divisor(unclipped.values()))
+                model = _finalize_mean(
+                    layout, parent, sums, compute_divisor(unclipped.values()), self._floors
+                )
         return _RoundResult({member: assessment for (_, member), assessment in results.items()}, model)
 
     def measure_updates(self, ended: EndedRound, manifest: Manifest) -> Recomputation:

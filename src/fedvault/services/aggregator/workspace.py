@@ -9,6 +9,7 @@ import numpy as np
 
 from fedvault.adapters.payload import Array, PayloadLayout, allocate_buffer
 from fedvault.aggregation import kernels
+from fedvault.aggregation.floors import VarianceFloors
 from fedvault.errors import RefusedError
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.blobs import Blob, get_parts
@@ -99,6 +100,7 @@ class Workspace:
         self._sum_dtype = np.dtype(np.uint32 if is_masked else np.int64)
         # By index: the multiplier of each update that the slice's sums include.
         self._multipliers: dict[int, dict[UpdateKey, float]] = {}
+        self._floors = VarianceFloors.from_spec(spec)
         self._bounds: dict[tuple[UpdateKey, int], float] = {}
         self._ciphers: dict[bytes, BlobCipher] = {}
         # By shard root and index. An invalid stripe has the shard indexes of its chunks in the store.
@@ -270,6 +272,10 @@ class Workspace:
             delta = memoryview(cipher.encrypt_delta(index, unmasked.delta))
         else:
             elements, delta, square_sum = self.compute_elements(index, formula), None, 0
+        # Model 0 has no inputs, and is its own parent.
+        if formula.multipliers and self._floors.ranges:
+            start = self._slice_layout.locate_elements(index).start
+            self._floors.raise_values(start, self._get_parent(index), elements)
         geometry, data = cipher.geometry, elements.view(np.uint8).data
         chunks = allocate_buffer(geometry.shard_count * geometry.chunk_bytes)
         parts = [data, *get_parts(self._model_header, geometry.locate_plaintext(index)[1:])]
