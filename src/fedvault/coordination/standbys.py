@@ -5,7 +5,7 @@ machine waits for the others until a timeout. Reports of progress only move work
 that timeout, every machine reads whatever lacks a proof.
 
 In a masked round, the standbys' reads would be two fifths of all. So until that timeout only the first
-standby reads, and not in a burst, which fills the links (journal/2093, 2360).
+standby reads, and not in a burst, which fills the links, unless an active machine lags (journal/2093, 2360).
 """
 
 import math
@@ -32,6 +32,9 @@ WINDOW_STEP_COUNT, GRACE_SECONDS, SLOW_FACTOR = 4, 2.0, 4
 MAX_BACKLOG_FRACTION, IDLE_SECONDS = 1 / 3, 2.0
 # The reads of this last fraction of the trainers' updates are on the round's critical path.
 TAIL_FRACTION = 1 / 8
+# A masked round's standby replaces a machine whose count is behind its own and that of the threshold by this
+# fraction of the trainers, and has not caught up after SLACK_SECONDS. That machine continues too.
+MIN_LAG_FRACTION = 1 / 4
 
 
 def is_catching_up(view: RoundView, inputs: InputTable, partition: Partition) -> bool:
@@ -71,6 +74,8 @@ class StandbyPolicy:
         self._window_end_time = math.inf
         self._slow_machines: set[Machine] = set()
         self._start_times: dict[range, float] = {}
+        # Since when each machine has been behind this one.
+        self._lag_times: dict[Machine, float] = {}
         self._final_time = self._progress_time = self._idle_time = math.inf
         self._progress, self._progress_counts = (-1, False), dict[Machine, int]()
         self.is_timed_out = False
@@ -106,6 +111,21 @@ class StandbyPolicy:
             }
             self._window_counts, self._window_end_time = dict(self._counts), math.inf
 
+    def _observe_lags(self, view: RoundView, now: float) -> None:
+        """A reported count is up to a step too low."""
+        step, own_count = self._get_step(view), self.get_count(view.machine)
+        min_lag = max(MIN_LAG_FRACTION * len(view.round_config.trainers), 2 * step + 1)
+        counts = {item: self.get_count(item) for item in view.active_neighbors}
+        reference = min(own_count, _compute_reference(view, counts, view.machine))
+        for machine, count in counts.items():
+            if (lag := reference - count) >= min_lag:
+                self._lag_times.setdefault(machine, now)
+            elif lag <= step:
+                self._lag_times.pop(machine, None)
+
+    def _is_lagging(self, machine: Machine, timers: Timers) -> bool:
+        return timers.has_reached(self._lag_times.get(machine, math.inf) + SLACK_SECONDS)
+
     def _detect_timeout(
         self, view: RoundView, inputs: InputTable, pending: Collection[Partition], timers: Timers
     ) -> None:
@@ -138,6 +158,8 @@ class StandbyPolicy:
         counts = (len(inputs.get_partition(item.slices).measured) for item in view.active_partitions)
         self.add_count(view.machine, min(counts, default=0))
         self._compare_machines(view, timers)
+        if view.is_masked:
+            self._observe_lags(view, timers.now)
         is_busy = any(inputs.has_reads(item.slices) for item in view.active_partitions)
         self._idle_time = math.inf if is_busy else min(self._idle_time, timers.now)
         if view.is_final:
@@ -158,21 +180,25 @@ class StandbyPolicy:
             has_reports = timers.has_reached(start_time + SLACK_SECONDS)
         order = sorted(
             partition.committee,
-            key=lambda item: (has_reports and item not in self._counts, item in self._slow_machines),
+            key=lambda item: (
+                has_reports and item not in self._counts,
+                item in self._slow_machines,
+                self._is_lagging(item, timers),
+            ),
         )
         rank = order.index(view.machine) - view.threshold
         if max(planned_rank, rank) < 0:
             return Demand(partition.slices, None)
         # A standby that replaces a machine precedes all others.
         rank = max(rank + 1, 0)
+        if rank <= 1 and is_catching_up(view, inputs, partition) and is_in_tail(view, inputs):
+            # It works like an active machine, so the slowest of them delays nobody.
+            return Demand(partition.slices, None)
         if not rank or is_urgent or (has_reports and self.is_timed_out):
             return Demand(partition.slices, rank)
         if view.machine in self._slow_machines or (view.is_masked and rank > 1):
             return None
-        if not view.is_masked:
+        if not view.is_masked or is_catching_up(view, inputs, partition):
             return Demand(partition.slices, rank)
-        if is_catching_up(view, inputs, partition):
-            # In the tail it works like an active machine, so the slowest of them delays nobody.
-            return Demand(partition.slices, None if is_in_tail(view, inputs) else rank)
         is_idle = not view.is_final and timers.has_reached(self._idle_time + IDLE_SECONDS)
         return Demand(partition.slices, rank, is_paused=not is_idle)

@@ -1,8 +1,10 @@
 """What the standbys of a masked round read before they are needed."""
 
+import pytest
+
 from fedvault.coordination import jobs
 from fedvault.coordination.inputs import Demand, InputTable
-from fedvault.coordination.standbys import StandbyPolicy
+from fedvault.coordination.standbys import SLACK_SECONDS, StandbyPolicy
 from fedvault.coordination.timers import Timers
 from tests.support.coordinated_round import MEASUREMENT, Round
 
@@ -30,7 +32,7 @@ class Standby:
                     jobs.ReadInput(statement, partition.slices, 0, False), MEASUREMENT
                 )
         for neighbor in self.view.neighbors:
-            self.policy.add_count(neighbor, 0)
+            self.policy.add_count(neighbor, measured_counts[0])
 
     def list_states(self, now=0.0, is_urgent=False):
         """Return what the machine does as the first standby, and as the second."""
@@ -63,6 +65,29 @@ def test_first_standby_with_a_short_backlog_reads_the_last_updates_like_an_activ
     assert Standby(11, measured_counts=(11, 8)).list_states() == ["active", None]
     assert Standby(12, measured_counts=(9, 8)).list_states() == ["active", None]
     assert Standby(12, measured_counts=(12, 7)).list_states() == ["paused", None]
+
+
+@pytest.mark.parametrize(
+    ("counts", "expected_ranks"),
+    [((5,), [0, 1]), ((6,), [1, None]), ((5, 7), [1, None]), ((5, 6), [0, 1])],
+    ids=["lagging", "short_lag", "caught_up", "still_behind"],
+)
+def test_standby_replaces_a_machine_that_lags_in_a_burst(counts, expected_ranks):
+    standby = Standby(8, announced_count=4, measured_counts=(8, 0))
+    view, policy, (first, second) = standby.view, standby.policy, standby.view.ranked_partitions[3:]
+    lagging = next(item for item in first.committee[:3] if item in second.committee[:3])
+
+    def list_ranks(now):
+        policy.observe_progress(view, standby.inputs, view.own_partitions, Timers(now))
+        demands = (
+            policy.create_demand(view, standby.inputs, item, False, Timers(now)) for item in (first, second)
+        )
+        return [item and item.standby_rank for item in demands]
+
+    for count in counts:
+        policy.add_count(lagging, count)
+        assert list_ranks(0.0) == [1, None]
+    assert list_ranks(SLACK_SECONDS) == expected_ranks
 
 
 def test_paused_demand_keeps_its_reads_and_starts_none():
