@@ -136,7 +136,12 @@ class ReadingWorkspace(Workspace):
         super().__init__(spec, store, is_masked)
         self._worker, self._consortium_id = worker, consortium_id
         self._reads: dict[int, tuple[AttemptReader, BlobSource]] = {}
-        self._hedge_delay = EARLY_HEDGE_DELAY_SECONDS
+        self._hedge_delay, self._busy_holders = EARLY_HEDGE_DELAY_SECONDS, frozenset[Endpoint]()
+
+    def set_busy_holders(self, endpoints: frozenset[Endpoint]) -> None:
+        self._busy_holders = endpoints
+        for reader, _ in self._reads.values():
+            reader.busy_holders = endpoints
 
     def start_tail(self) -> None:
         """From now on, every read is on the round's critical path."""
@@ -156,6 +161,7 @@ class ReadingWorkspace(Workspace):
         """Request the chunks at once. They are verified and decoded only after `set_table`."""
         reader = create_reader(self._worker.downloads, self._consortium_id, request.peers)
         reader.reads_single_stripes |= request.is_retry
+        reader.busy_holders = self._busy_holders
         if request.update and not request.is_retry:
             reader.set_hedge_delay(self._hedge_delay)
         self._reads[read_id] = reader, BlobSource(request.blob, ())
