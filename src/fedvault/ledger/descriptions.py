@@ -94,6 +94,8 @@ def _describe_participants(participants: Iterable[TaskParticipant]) -> list[str]
 def _describe_new_task(config: TaskConfig) -> list[str]:
     settings = to_builtins(replace(config.task, definition=None, participants=None))
     values = settings | {"rule": config.rule, "update_readers": config.update_readers} | asdict(config.rounds)
+    if config.rounds.privacy != "masked":
+        del values["delta_bits"]
     lines = [f"create the task {values.pop('name', DEFAULT_TASK)}"]
     if definition := config.task.definition:
         spec = definition.spec
