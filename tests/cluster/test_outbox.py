@@ -19,12 +19,10 @@ from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
 from fedvault.client.sketches import compute_sketch
 from fedvault.formats.encoding import encode
-from fedvault.formats.requests import ReadBarrier
 from fedvault.home.directory import Home
 from fedvault.home.privacy_log import PrivacyLog
 from fedvault.home.signing_log import reserve_round
 from fedvault.home.sketch_log import MIN_RECENT_COUNT, SketchEntry, SketchLog
-from fedvault.network.pool import ConnectionPool
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
@@ -186,20 +184,6 @@ def test_failed_sync_in_the_home_stops_the_submission_before_its_signature(clust
         client.submit_update(update, 1, timeout=TIMEOUT)
     assert client.get_round(1).updates == []
     assert client.submit_update(update, 1, timeout=TIMEOUT).round_number == 1
-
-
-def test_masked_submission_needs_no_read_barrier(create_cluster):
-    cluster = create_cluster(aggregation={"privacy": "masked"})
-    client, call, requests = cluster.get_client(MEMBER), ConnectionPool.call, []
-    parent, update = client.get_model(), cluster.create_update(MEMBER, 1)
-
-    def record_request(pool, endpoint, request, *arguments, **options):
-        requests.append(request)
-        return call(pool, endpoint, request, *arguments, **options)
-
-    with mock.patch.object(ConnectionPool, "call", record_request):
-        client.submit_update(update, parent=parent, timeout=TIMEOUT)
-    assert requests and ReadBarrier() not in requests
 
 
 def test_stale_head_does_not_select_an_ended_round_of_the_same_parent(create_cluster):

@@ -58,22 +58,32 @@ def delay_receipt_until_reserved(on_reserved):
         yield
 
 
-def test_only_one_sync_the_commit_and_the_confirmation_follow_the_last_receipt(cluster):
-    """With the shard's round trip and the commit's two, that makes four."""
-    client, events, call = cluster.get_client(MEMBER), [], ConnectionPool.call
+@contextmanager
+def record_calls_and_syncs(events):
+    call = ConnectionPool.call
 
     async def record_call(pool, endpoint, request, *arguments, **options):
         events.append(type(request).__name__)
         return await call(pool, endpoint, request, *arguments, **options)
 
-    def record_sync(function):
+    def wrap_sync(function):
         return lambda descriptor: (events.append("sync"), function(descriptor))
 
     with (
-        delay_receipt_until_reserved(events.clear),
         mock.patch.object(ConnectionPool, "call", record_call),
-        mock.patch("os.fsync", record_sync(os.fsync)),
-        mock.patch("os.fdatasync", record_sync(os.fdatasync)),
+        mock.patch("os.fsync", wrap_sync(os.fsync)),
+        mock.patch("os.fdatasync", wrap_sync(os.fdatasync)),
+    ):
+        yield
+
+
+def test_only_one_sync_the_commit_and_the_confirmation_follow_the_last_receipt(cluster):
+    """With the shard's round trip and the commit's two, that makes four."""
+    client, events = cluster.get_client(MEMBER), []
+
+    with (
+        delay_receipt_until_reserved(events.clear),
+        record_calls_and_syncs(events),
     ):
         client.submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT)
     assert events.count("sync") == 1
@@ -83,6 +93,26 @@ def test_only_one_sync_the_commit_and_the_confirmation_follow_the_last_receipt(c
         "SubmitRecord",
         "ListShards",
     ]
+
+
+def test_no_sync_and_no_quorum_precedes_the_first_shard(cluster):
+    """The first round has created the home's directories. One validator answers the queries."""
+    cluster.run_round()
+    client, events = cluster.get_client(MEMBER), []
+    parent, complete_upload = cluster.get_client().get_model(), Upload.complete
+
+    async def record_upload(upload, config):
+        events.append("upload")
+        return await complete_upload(upload, config)
+
+    with (
+        mock.patch.object(Upload, "complete", record_upload),
+        record_calls_and_syncs(events),
+    ):
+        client.submit_update(cluster.create_update(MEMBER, 2, parent), parent=parent, timeout=TIMEOUT)
+    # GetEpochProof runs in the background.
+    assert set(events[: events.index("upload")]) <= {"GetHead", "RunQuery", "GetEpochProof"}
+    assert {"sync", "ReserveRound", "ReadBarrier"} <= set(events)
 
 
 def test_update_is_certified_after_a_crash_between_its_reservation_and_its_last_receipt(cluster, tmp_path):

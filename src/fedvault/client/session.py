@@ -179,7 +179,7 @@ class Session:
                 ctypes.memset((ctypes.c_ubyte * size).from_buffer(buffers[-1]), 0, size)
 
     async def connect_holders(self, round_number: int | None) -> None:
-        """Start to open the data connections to an update's likely holders, without waiting for them."""
+        """Start to connect to an update's likely holders and its inspectors, without waiting for them."""
         head = self.ledger.head
         config, storage = head.config, head.round_config.storage
         if self.definition.update_length < MIN_PRECONNECTED_BYTES or self.home.name not in config.trainers:
@@ -190,6 +190,9 @@ class Session:
         shard_bytes = self._get_update_geometry().shard_bytes
         for node_id in node_ids:
             start_background_task(self.pool.connect_all([config.nodes[node_id].endpoint], shard_bytes))
+        if head.round_config.is_masked:
+            inspectors = [item.endpoint for item in config.active_inspectors.values()]
+            start_background_task(self.pool.connect_all(inspectors))
 
     async def connect_model_sources(self) -> None:
         """Connect to the servers from which this member is expected to read the task's next model.

@@ -136,7 +136,8 @@ class Submission:
                 remove = self._outbox.remove if is_final else self._outbox.remove_unreserved
                 await _write_to_home(partial(remove, self.update.fingerprint))
                 raise
-        await _write_to_home(self._outbox.remove)
+        if file := await _write_to_home(self._outbox.unlink):
+            asyncio.get_running_loop().run_in_executor(None, file.close)
         return certificate
 
     async def _run_steps(self) -> Certificate:

@@ -141,6 +141,14 @@ class OutboxFile:
             with suppress(OSError):
                 self.path.unlink()
 
+    def unlink(self) -> BinaryIO | None:
+        """Remove the file, and return it open. Only closing it frees its blocks, which is slow."""
+        file = None
+        with suppress(OSError):
+            file = self.path.open("rb")
+        self.remove()
+        return file
+
     def remove_unreserved(self, fingerprint: bytes | None = None) -> None:
         """Like `remove`, unless a validator may have reserved the round, and then takes no other update."""
         if not has_reservation_file(self._home, self._round_id):
