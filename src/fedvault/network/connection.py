@@ -210,8 +210,12 @@ class Connection(ABC):
 
     def _read(self) -> None:
         try:
+            watermark_end = self.received_bytes + self._low_watermark
             for _ in range(CHUNKS_PER_EVENT):
-                if self._read_chunk_in_turn() < CHUNK_BYTES or self.is_closed:
+                length = self._read_chunk_in_turn()
+                # A wakeup below the watermark may be for a reset, which uvloop reports only once.
+                is_early = length and self.received_bytes < watermark_end
+                if self.is_closed or not (length == CHUNK_BYTES or is_early):
                     break
             if (
                 self._is_tcp

@@ -84,25 +84,26 @@ class Stream:
         stream, is_reading = self._socket, False
         if stream is None:
             return
-        if (
-            self._send_credit
+        # uvloop reports a socket's error only once, and bytes may precede it, so read until none is left.
+        while (
+            not is_reading
+            and self._send_credit
             and self._remote_reason is None
             and self._owner.admit_stream(self, is_sending=True)
         ):
             try:
                 data = stream.recv(min(self._send_credit, QUANTUM_BYTES))
             except BlockingIOError:
-                data = None
+                is_reading = True
+                continue
             except OSError:
                 data = b""
-            if data == b"":
+            if not data:
                 self.close("the other end has closed the connection")
                 return
-            if data:
-                self._send_credit -= len(data)
-                self._owner.charge_bytes(len(data))
-                self._connection.send_frame(frames.STREAM_BYTES, self.stream_id, data)
-            is_reading = True
+            self._send_credit -= len(data)
+            self._owner.charge_bytes(len(data))
+            self._connection.send_frame(frames.STREAM_BYTES, self.stream_id, data)
         if is_reading != self._is_reading:
             self._is_reading = is_reading
             # After a socket error, uvloop keeps a closed handle that refuses a reader, until this removes it.

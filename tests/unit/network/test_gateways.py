@@ -18,6 +18,7 @@ from fedvault.network.gateway import OPENING_BYTES, UNPROVED_REASON, Gateway
 from fedvault.network.limits import STREAM_WINDOW_BYTES, Limits
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Reply, Server
+from fedvault.network.sockets import configure_data_socket
 from fedvault.network.streams import RateLimit, StreamTarget
 from fedvault.network.tunnels import LINKS_PER_GATEWAY, Gateways, parse_gateways
 from tests.unit.network.support import (
@@ -231,6 +232,24 @@ async def test_first_call_succeeds_although_the_first_gateway_opens_no_stream(fa
         else:
             server.find_identity = lambda key: None
         assert await network.pool.call(network.endpoint, Echo(SECRET), bytes) == SECRET
+
+
+@run_async
+async def test_reset_behind_the_last_bytes_of_a_server_ends_the_stream():
+    async with start_network(limits=Limits(ping_interval=600)) as network:
+        accept_connection = network.target.accept_connection
+
+        def accept_with_reset_on_close(stream, hello=b""):
+            configure_data_socket(stream)
+            accept_connection(stream, hello)
+
+        network.target.accept_connection = accept_with_reset_on_close
+        await network.pool.call(network.endpoint, Echo(), bytes)
+        (connection,) = network.target.sessions.values()
+        connection.send_frame(frames.PING, 0)
+        await network.target.close()
+        async with asyncio.timeout(30):
+            await wait_until(lambda: network.pool.is_down(network.endpoint))
 
 
 @run_async

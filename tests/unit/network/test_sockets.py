@@ -1,5 +1,6 @@
 """Sockets on ordinary hosts, and the kernel behavior that their options rely on."""
 
+import asyncio
 import os
 import socket
 import subprocess
@@ -11,12 +12,15 @@ from fedvault.network import sockets
 from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.resolver import Resolver
+from fedvault.network.server import Reply
+from fedvault.runtime.tasks import cancel_tasks
 from tests.unit.network.support import (
     CLIENT_KEY,
     Echo,
     create_endpoint,
     create_server,
     expect_error,
+    open_stream,
     run_async,
     run_script,
     start_pair,
@@ -34,6 +38,39 @@ PRIVATE_NAMESPACE = (
     'ip link set lo up && exec "$@"',
     "sh",
 )
+
+
+@run_async
+async def test_reset_behind_a_part_of_a_piece_ends_the_connection_without_a_ping():
+    async with start_pair(lambda call: Reply(None, bytes(1 << 20)), Limits(ping_interval=600)) as pair:
+        (pool, endpoint, _), loop = pair, asyncio.get_running_loop()
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            listener.setblocking(False)
+            relayed = create_endpoint(f"127.0.0.1:{listener.getsockname()[1]}")
+            call = asyncio.ensure_future(
+                pool.call(relayed, Echo(), type(None), into=memoryview(bytearray(1 << 20)))
+            )
+            stream, (reader, writer) = (
+                (await loop.sock_accept(listener))[0],
+                await open_stream(endpoint.address),
+            )
+
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+        async def forward_requests():
+            while True:
+                writer.write(await loop.sock_recv(stream, 1 << 16))
+
+        forwarder, peer = asyncio.create_task(forward_requests()), pool.get_peer(relayed)
+        while not peer.received_body_bytes:
+            await loop.sock_sendall(stream, await reader.read(4096))
+            await asyncio.sleep(0.002)
+        await cancel_tasks([forwarder])
+        stream.send(await reader.read(100))
+        sockets.configure_data_socket(stream)
+        stream.close()
+        await expect_error(asyncio.wait_for(call, 20), "unavailable")
+        writer.close()
 
 
 @run_async
