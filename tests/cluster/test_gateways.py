@@ -106,6 +106,13 @@ def test_next_server_forwards_while_the_first_is_down_and_reports_its_use(cluste
     cluster.start()
 
 
+def test_doctor_names_the_gateway_that_fails_although_another_works(cluster):
+    closed, working = f"127.0.0.1:{cluster.spare_ports[0]}", get_address(cluster, "member-02-validator")
+    report = cluster.run_cli("doctor", "--gateway", f"{closed},{working}", home="member-01")
+    (message,) = [item["message"] for item in report["findings"] if "gateway" in item["message"]]
+    assert report["ok"] and message.startswith(f"no validator answers through the gateway {closed}")
+
+
 def test_malformed_gateway_is_refused(cluster):
     options = ("--home", cluster.get_home("member-01"), "--json", "--gateway", "https://a.example")
     assert "expected HOST:PORT" in run_cli("round", "show", *options, expected_status=2).json["message"]

@@ -91,10 +91,8 @@ class Session:
         key = home.load_signing_key(list_connection_key_names(home)[-1])
         create_pool = partial(ConnectionPool, key, load_keys=partial(_load_connection_keys, home))
         addresses = parse_gateways(gateway)
-        self.gateway, self.gateways = (
-            ",".join(addresses),
-            Gateways(addresses, create_pool) if addresses else None,
-        )
+        self.gateway = ",".join(addresses)
+        self.gateways = Gateways(addresses, create_pool) if addresses else None
         self.pool = create_pool(load_keys=partial(home.load_signing_keys, "client"), gateways=self.gateways)
         self.query_pool = create_pool(gateways=self.gateways)
         self.ledger = LedgerClient(

@@ -10,6 +10,7 @@ from pathlib import Path
 from fedvault.adapters.base_model import get_base_digest, get_base_name
 from fedvault.client.api import Client
 from fedvault.client.session import Session, list_connection_key_names
+from fedvault.doctor.gateway_checks import check_gateways
 from fedvault.doctor.host_checks import HostWarning, check_congestion_control, check_host, check_own_addresses
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Member
@@ -236,13 +237,15 @@ async def _check_consortium(session: Session, timeout: float, acknowledges: bool
     findings += map(_create_host_finding, check_congestion_control(observation.own_probes))
     own_addresses = [probe.server.endpoint.address for probe in observation.own_probes]
     resolver = Resolver(limits=Limits(lookup_timeout=timeout / 4))
-    async with start_tasks(check_own_addresses(own_addresses, resolver)) as (address_check,):
+    async with start_tasks(
+        check_own_addresses(own_addresses, resolver), check_gateways(session, head.config, timeout / 4)
+    ) as (address_check, gateway_check):
         if observation.has_quorum:
             findings += [*_check_home(session, head), *check_risks(head.config)]
             findings += _check_base_models(session.genesis, head.config)
         if observation.has_quorum and head.config.version > 1:
             findings += await _check_history(session, head, timeout / 4)
-        findings += map(_create_host_finding, await address_check)
+        findings += map(_create_host_finding, [*await address_check, *await gateway_check])
     if acknowledges and any(item.level == "unknown" for item in findings):
         findings.append(
             Finding(

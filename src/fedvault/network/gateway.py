@@ -28,7 +28,7 @@ from fedvault.network.tls import PROTOCOL_VERSIONS, TlsContext
 from fedvault.network.turns import TurnQueue
 
 # The charge for opening a stream, which bounds the rate of the gateway's handshakes.
-OPENING_BYTES = 32 << 10
+OPENING_BYTES = 64 << 10
 MAX_TARGET_BYTES = 1024
 # A more exact reason would tell a member which ports of the gateway's network are open.
 UNPROVED_REASON = "the gateway reached no server with that key"

@@ -70,7 +70,7 @@ class _ClientMultiplexer(Multiplexer):
 
 
 class _Gateway:
-    def __init__(self, address: str, create_pool: Callable[[], ConnectionPool]) -> None:
+    def __init__(self, address: str, create_pool: Callable[..., ConnectionPool]) -> None:
         self.endpoint = Endpoint(address, ANY_SERVER_KEY)
         self.pools = [create_pool() for _ in range(LINKS_PER_GATEWAY)]
         self._next_pools = cycle(self.pools)
@@ -212,15 +212,15 @@ class Tunnel:
 
 
 class Gateways:
-    """The only addresses to which some pools connect. `create_pool` returns a pool without gateways."""
+    """The only addresses to which some pools connect. `create_pool` takes ConnectionPool's options."""
 
     def __init__(
         self,
         addresses: Sequence[str],
-        create_pool: Callable[[], ConnectionPool],
+        create_pool: Callable[..., ConnectionPool],
         limits: Limits = DEFAULT_LIMITS,
     ) -> None:
-        self.addresses, self.limits = tuple(addresses), limits
+        self.addresses, self.create_pool, self.limits = tuple(addresses), create_pool, limits
         self._gateways = [_Gateway(address, create_pool) for address in addresses]
         self._routes: dict[tuple[str, bytes], _Route] = {}
 
