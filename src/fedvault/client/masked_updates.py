@@ -15,6 +15,8 @@ from fedvault.formats.masking import MaskedRound
 from fedvault.formats.requests import MaskedRoundQuery
 from fedvault.formats.state import RoundState
 from fedvault.ledger.heads import Head
+from fedvault.runtime.buffers import BufferPool
+from fedvault.runtime.spools import create_spool
 from fedvault.runtime.tasks import set_stage
 
 if TYPE_CHECKING:
@@ -91,9 +93,9 @@ async def prepare_pair_masks(session: Session, head: Head) -> None:
     parameters = pinned.get_mask_parameters(session)
     secret = find_decryption_secret(session.home, parameters.public_keys[member], "that the round pins")
     session.take_pair_masks()
-    session.pair_masks = PairMasks(
-        parameters, member, secret, session.create_spool(4 * parameters.element_count)
-    )
+    # The session's own pool would give the masks a buffer whose pages it has mapped for the update.
+    spool = create_spool(4 * parameters.element_count, BufferPool(0), session.home.directory)
+    session.pair_masks = PairMasks(parameters, member, secret, spool)
     await asyncio.to_thread(
         session.pair_masks.compute_sum, SliceLayout(session.definition.spec.element_count)
     )

@@ -16,6 +16,7 @@ from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.definitions import Definition
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.signatures import SigningKey
+from fedvault.formats.sizes import round_up
 from fedvault.home.directory import Home
 from fedvault.home.trusted_epochs import apply_trusted_epoch
 from fedvault.ledger.placement import select_nodes
@@ -28,7 +29,7 @@ from fedvault.remote.new_models import connect_sources
 from fedvault.remote.shard_reader import ShardReader
 from fedvault.remote.shard_writer import rank_upload_nodes
 from fedvault.remote.transfers import Transfers
-from fedvault.runtime.buffers import BufferPool
+from fedvault.runtime.buffers import HUGE_PAGE_BYTES, BufferPool
 from fedvault.runtime.host_resources import omit_memory_from_core_dumps
 from fedvault.runtime.spools import MAX_MEMORY_BYTES, Spool, create_spool
 from fedvault.runtime.tasks import gather_all, start_background_task
@@ -114,6 +115,7 @@ class Session:
         self.keyring = Keyring(home, "decryption")
         # `needs_buffers` is true until a submission has used its buffers, or they have been mapped for it.
         self.needs_buffers = home.identity.kind == "member"
+        self._prefaulted_bytes = 0
         # A command's session ends with its one operation, and so prepares no later one.
         self.is_long_lived = True
         self._connector: asyncio.Task[None] | None = None
@@ -123,7 +125,7 @@ class Session:
     async def open_task(self) -> None:
         await self.ledger.open_task()
         length = max(self.definition.update_length, self.definition.model_shape.length)
-        self.buffers.max_idle_bytes = IDLE_BUFFER_PAYLOADS * length
+        self.buffers.max_idle_bytes = max(IDLE_BUFFER_PAYLOADS * length, self._prefaulted_bytes)
 
     @cached_property
     def definition(self) -> Definition:
@@ -166,10 +168,15 @@ class Session:
         return create_spool(length, self.buffers, self.home.directory)
 
     def prefault_buffers(self) -> None:
-        """Map the pages of a submission's payload and shards. Call it on a thread, after `open_task`."""
+        """Map the pages of a submission's payload, shards and parent. Call on a thread, after `open_task`."""
         geometry = self._get_update_geometry()
         sizes, buffers = [self.definition.update_length, geometry.shard_count * geometry.shard_bytes], []
-        for size in (size for size in sizes if size <= MAX_MEMORY_BYTES):
+        if self.ledger.head.round_config.is_masked:
+            sizes.append(self.definition.model_shape.length)
+        sizes = [size for size in sizes if size <= MAX_MEMORY_BYTES]
+        self._prefaulted_bytes = sum(round_up(size, HUGE_PAGE_BYTES) for size in sizes)
+        self.buffers.max_idle_bytes = max(self.buffers.max_idle_bytes, self._prefaulted_bytes)
+        for size in sizes:
             # memset releases the GIL. The buffers return to the pool when the call ends.
             # If memory is short, the submission's own allocation reports it.
             with suppress(OSError, MemoryError):

@@ -56,6 +56,7 @@ class SignedUpdate:
         self._session, self.encoded, self._key = session, encoded, load_submit_key(session, head)
         # The caller sets this once it waits for nothing but the approvals.
         self.needs_approvals = asyncio.Event()
+        self._confirmation_lock, self._is_round_confirmed = asyncio.Lock(), False
         self._round_config, self._approvals = head.round_config, tuple[MemberSignature, ...]()
         consortium_id, blob = session.genesis.consortium_id, encoded.statement.blob
         self.authorization = sign_statement(self._key, consortium_id, encoded.statement)
@@ -106,13 +107,19 @@ class SignedUpdate:
         if self.is_stored:
             set_timeout_cause(cause)
 
-    async def _confirm_round(self) -> None:
-        """One validator's head may show an ended round, whose inspectors governance has removed since."""
-        head, statement = await self._session.ledger.read_barrier(), self.encoded.statement
-        check_round_open(head.state.round, statement.round_number)
-        assert statement.masking is not None
-        if not head.state.masked_round or head.state.masked_round.context != statement.masking.context:
-            raise RefusedError(f"round {statement.round_id} has been replaced by a recovery", "round_closed")
+    async def confirm_round(self) -> None:
+        """Return once a quorum has shown that a masked update's round is open, or raise RefusedError.
+
+        One validator's head may show an ended round, whose inspectors governance has removed since.
+        """
+        statement = self.encoded.statement
+        async with self._confirmation_lock:
+            if statement.masking and not self._is_round_confirmed:
+                state = (await run_without_stage(self._session.ledger.read_barrier())).state
+                check_round_open(state.round, statement.round_number)
+                if not state.masked_round or state.masked_round.context != statement.masking.context:
+                    raise RefusedError(f"a recovery has replaced round {statement.round_id}", "round_closed")
+                self._is_round_confirmed = True
 
     async def collect_approvals(self) -> None:
         """Return once a majority of the inspectors has approved the update, if it is masked."""
@@ -121,7 +128,7 @@ class SignedUpdate:
 
             session = self._session
             async with start_tasks(self.complete_statement()) as (projection,):
-                await run_without_stage(self._confirm_round())
+                await self.confirm_round()
                 signed = sign_statement(self._key, session.genesis.consortium_id, await projection)
             self._approvals = await collect_approvals(
                 session.pool,

@@ -350,10 +350,11 @@ class Submission:
         is_reserving = asyncio.Event()
         async with start_tasks(
             self.reserve_round(signed, is_dry_run=True),
+            signed.confirm_round(),
             signed.collect_approvals(),
             run_in_background(self.sync_home),
         ) as tasks:
-            dry_run, inspection, home_sync = prerequisites = tuple(tasks)
+            dry_run, confirmation, inspection, home_sync = prerequisites = tuple(tasks)
             reservation = self._reserve_before_last_receipts(signed, prerequisites, is_reserving)
             tasks.append(early_reservation := asyncio.create_task(reservation))
             if self._is_repeated_upload:
@@ -367,6 +368,7 @@ class Submission:
             signed.needs_approvals.set()
             for task, stage, code in (
                 (dry_run, RESERVATION_STAGE, "no_quorum"),
+                (confirmation, "waiting for a quorum of validators to confirm the round", "no_quorum"),
                 (home_sync, "recording the update in the home", "timeout"),
                 (inspection, "waiting for a majority of the inspectors to approve the update", "unavailable"),
             ):
