@@ -59,7 +59,7 @@ async def run_command(cluster, options, expected_bytes, *arguments, member="memb
             process.kill()
             process.wait()
         print(
-            f"{' '.join(map(str, arguments[:2]))[:24]}: status {process.returncode}, "
+            f"{arguments[0]}: status {process.returncode}, "
             f"{time.monotonic() - start_time:.1f} s, "
             f"{relay.reset_count} resets, {relay.byte_counts.total() / expected_bytes:.3f} times "
             f"{expected_bytes / 1e6:.0f} MB, peak {peak:.0f} MB",
@@ -89,7 +89,7 @@ def measure_round(cluster, options):
     asyncio.run(
         run_command(
             cluster,
-            direct if options.upload_only else options,
+            options,
             length,
             "model",
             "get",
@@ -106,10 +106,13 @@ def measure_round(cluster, options):
             run_command(cluster, direct if index else options, upload_bytes, *arguments, member=member)
         )
         shutil.rmtree(directory / "update")
-        if options.upload_only:
-            return
-    arguments = "model", "get", "--round", 1, "--wait", "--output", directory / "model-1"
-    asyncio.run(run_command(cluster, options, length / 2 if genesis.config.is_masked else length, *arguments))
+        if options.one_trainer:
+            break
+    if not options.one_trainer:
+        arguments = "model", "get", "--round", 1, "--wait", "--output", directory / "model-1"
+        asyncio.run(
+            run_command(cluster, options, length / 2 if genesis.config.is_masked else length, *arguments)
+        )
     arguments = "update", "get", "--round", 1, "--member", "member-00", "--output", directory / "update-1"
     asyncio.run(run_command(cluster, options, length, *arguments))
 
@@ -147,7 +150,7 @@ def main():
     parser.add_argument("--reset-seconds", type=float, default=math.inf)
     parser.add_argument("--kill", action="store_true")
     parser.add_argument("--repair", action="store_true")
-    parser.add_argument("--upload-only", action="store_true")
+    parser.add_argument("--one-trainer", action="store_true", help="the round does not end")
     parser.add_argument("--privacy", default="masked")
     options = parser.parse_args()
     options.directory.mkdir()

@@ -1,0 +1,72 @@
+"""A trainer whose proxy resets every connection at intervals, and whose process is killed in a transfer."""
+
+import asyncio
+import math
+import os
+import sys
+
+import pytest
+from safetensors.numpy import save_file
+
+from tests.cluster.harness import TIMEOUT, write_sliced_layout
+from tests.support.resetting_relay import ResettingRelay
+
+MEMBER = "member-00"
+
+
+def count_proxy_bytes(cluster, *arguments, reset_bytes, kill_bytes=math.inf, byte_rate=math.inf):
+    """Run the command until it succeeds, or until `kill_bytes` have passed. Return the bytes and resets."""
+
+    async def run_command():
+        async with ResettingRelay(reset_bytes, byte_rate) as relay, asyncio.timeout(TIMEOUT):
+            process = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-m", "fedvault", *map(str, arguments), "--home", cluster.get_home(MEMBER)),
+                env=os.environ
+                | {"FEDVAULT_PROXY": f"http://{await relay.listen()}", "no_proxy": "", "NO_PROXY": ""},
+            )
+            try:
+                while process.returncode is None and relay.byte_counts.total() < kill_bytes:
+                    await asyncio.sleep(0.01)
+                assert process.returncode == (0 if kill_bytes == math.inf else None)
+            finally:
+                if process.returncode is None:
+                    process.kill()
+                await process.wait()
+            return relay.byte_counts.total(), relay.reset_count
+
+    return asyncio.run(run_command())
+
+
+@pytest.mark.parametrize("slice_count", [160, 280], ids=["one request", "pieces"])
+def test_upload_continues_after_resets_and_a_restart(create_cluster, tmp_path, slice_count):
+    """No connection outlasts a shard, which is half of the payload."""
+    layout = write_sliced_layout(tmp_path, slice_count)
+    cluster = create_cluster(layout=layout, aggregation={"privacy": "masked"})
+    parent = cluster.get_client(MEMBER).get_model()
+    parent.save(directory := tmp_path / "update")
+    save_file(cluster.create_update(MEMBER, 1, parent), directory / "adapter_model.safetensors")
+    length, arguments = len(parent.payload), ("submit", directory, "--round", 1)
+    options = {"reset_bytes": 0.45 * length, "byte_rate": 2e7}
+    count_proxy_bytes(cluster, *arguments, kill_bytes=1.7 * length, **options)
+    second_bytes, reset_count = count_proxy_bytes(cluster, *arguments, **options)
+    assert reset_count >= 2
+    # The shards have 3 times the length. A reset just before a receipt repeats that request's body.
+    assert second_bytes < 2.4 * length
+
+
+def test_download_continues_after_resets_and_a_restart(create_cluster, tmp_path):
+    """The payload is above the size that a client keeps in memory."""
+    cluster = create_cluster(layout=write_sliced_layout(tmp_path, 1100), aggregation={"privacy": "masked"})
+    length, arguments = (
+        len(cluster.get_client().get_model().payload),
+        ("model", "get", "--output", tmp_path / "model"),
+    )
+    count_proxy_bytes(cluster, *arguments, reset_bytes=10**7, kill_bytes=0.8 * length, byte_rate=5e7)
+    assert count_proxy_bytes(cluster, *arguments, reset_bytes=10**7, byte_rate=5e7)[0] < 0.7 * length
+    cluster.run_cli("model", "verify", tmp_path / "model", "--round", 0, home=MEMBER)
+    cache = cluster.get_home(MEMBER) / "cache"
+    assert [len(list((cache / name).iterdir())) for name in ("downloads", "models")] == [0, 1]
+    assert (
+        count_proxy_bytes(cluster, *arguments[:-1], tmp_path / "copy", reset_bytes=math.inf)[0]
+        < 0.01 * length
+    )
