@@ -226,7 +226,8 @@ class ValidatorPool:
         def list_sources(job: Job) -> list[Source]:
             """Return the next idle validator, also if it has been tried."""
             job.tried.clear()
-            idle = [item for item in self.endpoints if not job.running or Source(0, item) not in job.running]
+            busy = {source.peer for source in job.running}
+            idle = [item for item in self.endpoints if item not in busy]
             return [Source(0, min(idle, key=get_rank))] if idle else []
 
         async def ask_validator(source: Source) -> T:

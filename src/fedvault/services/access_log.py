@@ -174,9 +174,10 @@ class AccessLog:
             "shard_root": shard_root and shard_root.hex(),
             "request": request_kind,
         }
-        log_event("read", **fields)
+        logger.handle(
+            record := logger.makeRecord(logger.name, logging.INFO, "", 0, "read", (), None, extra=fields)
+        )
         if self._backlog_file:
-            record = logger.makeRecord(logger.name, logging.INFO, "", 0, "read", (), None, extra=fields)
             self._backlog_file.save_if_unwritten(record)
 
     def log_refusal(self, peer_key: bytes, address: str, error: FedvaultError) -> None:

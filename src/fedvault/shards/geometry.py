@@ -1,6 +1,8 @@
 """Sizes and offsets of a blob's stripes, chunks and hash table."""
 
-from fedvault.formats.blobs import BlobHeader
+from functools import lru_cache
+
+from fedvault.formats.blobs import BlobHeader, PayloadShape
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.sizes import divide_rounding_up, round_up
 
@@ -8,6 +10,12 @@ AUTHENTICATION_TAG_BYTES = 16
 CHUNK_ALIGNMENT = 64
 HASH_BYTES = 32
 SEALED_HASH_BYTES = HASH_BYTES + AUTHENTICATION_TAG_BYTES
+
+
+@lru_cache(maxsize=64)
+def _measure_slices(shape: PayloadShape) -> tuple[int, int]:
+    """Return the count of slices and the bytes of the first. Every request for a shard needs them."""
+    return shape.slice_count, sum(map(len, shape.locate_slice(0)))
 
 
 class Geometry:
@@ -28,8 +36,7 @@ class Geometry:
             self.stripe_count = divide_rounding_up(self._size, max_stripe_plaintext)
             stripe_bytes = divide_rounding_up(self._size, self.stripe_count)
         else:
-            self.stripe_count = self._size.slice_count
-            stripe_bytes = sum(map(len, self._size.locate_slice(0)))
+            self.stripe_count, stripe_bytes = _measure_slices(self._size)
             self.row_bytes += SEALED_HASH_BYTES
         min_chunk_bytes = divide_rounding_up(stripe_bytes, code.data_shards) + AUTHENTICATION_TAG_BYTES
         self.chunk_bytes = round_up(min_chunk_bytes, CHUNK_ALIGNMENT)

@@ -172,7 +172,12 @@ class Reads:
         if arrival and (image := await asyncio.shield(arrival)):
             node.counters["read_bytes"] += end - start
             return Reply(image.table.hashes if request.include_table else b"", image.data[start:end])
-        key = await self._get_shard_key(blob, request.shard_index)
+        # An update is served before it is certified, so one in the cache needs no row and no file.
+        cached = None if blob.header.is_model else node.cache.get(blob, request.shard_index)
+        if cached and blob not in node.replica.erased_blobs:
+            key = ShardKey.from_blob(blob, request.shard_index, 0)
+        else:
+            key = await self._get_shard_key(blob, request.shard_index)
         is_needed = peer.role == "aggregator" or (blob.header.is_model and peer.role != "storage")
         is_round_traffic = (
             is_needed
@@ -191,7 +196,7 @@ class Reads:
                     node.pacer.wait_for_budget("audit", byte_count, MAX_READ_DELAY_SECONDS)
                 )
         node.counters["read_bytes"] += end - start
-        shard = node.cache.get(blob, key.shard_index)
+        shard = cached or node.cache.get(blob, key.shard_index)
         is_cacheable = blob.header.is_model and geometry.shard_bytes <= node.cache.max_bytes
         if shard is None and is_round_traffic and is_cacheable:
             shard = await run_outside_turns(self._load_model_shard(blob, key))
