@@ -38,8 +38,9 @@ class LargeUpdate(EncodedBlob):
         assert self.geometry.shard_bytes > MAX_SHARD_BODY_BYTES
 
     def open_upload(self, index=0):
+        """Return the first missing stripe."""
         request = StoreShard(self.sign_statement(), index, self.table)
-        return call_node(self.cluster, CALLER, request, Receipt | int)
+        return call_node(self.cluster, CALLER, request, bytes).index(1)
 
     def send_piece(self, stripes, index=0, body=None, caller=CALLER):
         size = self.geometry.chunk_bytes
@@ -93,7 +94,7 @@ def test_partial_upload_is_no_shard_until_its_sender_continues_it(cluster):
     assert get_error_code(call_node, cluster, CALLER, read, bytes, into=output) == "not_found"
 
     receipt, byte_count = update.upload_rest()
-    assert byte_count == len(stripes[50:]) * update.geometry.chunk_bytes
+    assert byte_count == len(stripes[50:-1]) * update.geometry.chunk_bytes
     check_receipt(update.consortium_id, cluster.genesis.config, ReceiptClaim(update.blob, 0, 0), receipt)
     call_node(cluster, CALLER, read, bytes, into=output)
     assert output == update.shards[0][: len(output)]

@@ -1,40 +1,11 @@
 """A trainer whose proxy resets every connection at intervals, and whose process is killed in a transfer."""
 
-import asyncio
 import math
-import os
-import sys
 
 import pytest
-from safetensors.numpy import save_file
 
-from tests.cluster.harness import TIMEOUT, write_sliced_layout
-from tests.support.resetting_relay import ResettingRelay
-
-MEMBER = "member-00"
-
-
-def count_proxy_bytes(cluster, *arguments, reset_bytes, kill_bytes=math.inf, byte_rate=math.inf):
-    """Run the command until it succeeds, or until `kill_bytes` have passed. Return the bytes and resets."""
-
-    async def run_command():
-        async with ResettingRelay(reset_bytes, byte_rate) as relay, asyncio.timeout(TIMEOUT):
-            process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-m", "fedvault", *map(str, arguments), "--home", cluster.get_home(MEMBER)),
-                env=os.environ
-                | {"FEDVAULT_PROXY": f"http://{await relay.listen()}", "no_proxy": "", "NO_PROXY": ""},
-            )
-            try:
-                while process.returncode is None and relay.byte_counts.total() < kill_bytes:
-                    await asyncio.sleep(0.01)
-                assert process.returncode == (0 if kill_bytes == math.inf else None)
-            finally:
-                if process.returncode is None:
-                    process.kill()
-                await process.wait()
-            return relay.byte_counts.total(), relay.reset_count
-
-    return asyncio.run(run_command())
+from tests.cluster.harness import write_sliced_layout
+from tests.support.proxied_commands import MEMBER, count_proxy_bytes, write_update
 
 
 @pytest.mark.parametrize("slice_count", [160, 280], ids=["one request", "pieces"])
@@ -42,10 +13,10 @@ def test_upload_continues_after_resets_and_a_restart(create_cluster, tmp_path, s
     """No connection outlasts a shard, which is half of the payload."""
     layout = write_sliced_layout(tmp_path, slice_count)
     cluster = create_cluster(layout=layout, aggregation={"privacy": "masked"})
-    parent = cluster.get_client(MEMBER).get_model()
-    parent.save(directory := tmp_path / "update")
-    save_file(cluster.create_update(MEMBER, 1, parent), directory / "adapter_model.safetensors")
-    length, arguments = len(parent.payload), ("submit", directory, "--round", 1)
+    length, arguments = (
+        write_update(cluster, tmp_path / "update"),
+        ("submit", tmp_path / "update", "--round", 1),
+    )
     options = {"reset_bytes": 0.45 * length, "byte_rate": 2e7}
     count_proxy_bytes(cluster, *arguments, kill_bytes=1.7 * length, **options)
     second_bytes, reset_count = count_proxy_bytes(cluster, *arguments, **options)

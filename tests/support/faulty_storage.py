@@ -14,6 +14,7 @@ from fedvault.network.sockets import create_listener
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.tasks import start_background_task
 from fedvault.services.storage import uploads as uploads_module
+from fedvault.services.storage.forwarder import Forwarder
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.own_state import OwnStateController
 from fedvault.services.storage.reads import Reads
@@ -60,6 +61,30 @@ def stall_relay():
         await asyncio.Future()
 
     Relay.read_slice = read_slice
+
+
+def forward_nothing():
+    async def forward_stripes(forwarder, request, body):
+        record_fault()
+        forwarder.release_stripes(request, body)
+
+    Forwarder.forward_stripes = forward_stripes
+
+
+def forward_wrong_bytes():
+    @wrap_method(Forwarder, "forward_stripes")
+    async def forward_stripes(original, forwarder, request, body):
+        record_fault()
+        body[-1] ^= 1
+        await original(forwarder, request, body)
+
+
+def stall_forwarding():
+    async def forward_stripes(*arguments):
+        record_fault()
+        await asyncio.Future()
+
+    Forwarder.forward_stripes = forward_stripes
 
 
 def rebuild_wrong_bytes():

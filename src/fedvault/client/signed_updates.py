@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from functools import partial
+from statistics import median_low
 
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client.encoded_updates import EncodedUpdate
@@ -12,7 +13,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import Receipt, list_holders
 from fedvault.formats.blocks import RecordProof
-from fedvault.formats.config import StorageNode
+from fedvault.formats.config import Config, StorageNode
 from fedvault.formats.encoding import encode
 from fedvault.formats.round_records import MaskedUpdateRecord, UpdateRecord
 from fedvault.formats.statements import MemberSignature, SignedStatement, Statement, sign_statement
@@ -20,11 +21,21 @@ from fedvault.ledger.authorization import check_round_open
 from fedvault.ledger.heads import Head
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.certification import certify_blob, check_authorization
+from fedvault.remote.forwarded_uploads import ForwardedUpload
 from fedvault.remote.shard_uploads import upload_shard
 from fedvault.remote.shard_writer import Upload
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.spools import MemorySpool
 from fedvault.runtime.tasks import run_without_stage, set_timeout_cause, start_tasks
+
+# Forwarding adds three round trips, which a smaller update's parity does not outweigh.
+MIN_FORWARDED_BYTES = 2**23
+
+
+async def _read_range(encoded: EncodedUpdate, index: int, start: int, end: int) -> memoryview:
+    if isinstance(encoded.shards.spool, MemorySpool):
+        return encoded.shards.read_range(index, start, end)
+    return await asyncio.to_thread(encoded.shards.read_range, index, start, end)
 
 
 async def send_shard(
@@ -35,15 +46,18 @@ async def send_shard(
     index: int,
     on_sent: Callable[[], None] | None = None,
 ) -> Receipt:
-    shards = encoded.shards
+    request = requests.StoreShard(authorization, index, encoded.shards.table)
+    return await upload_shard(pool, node.endpoint, request, partial(_read_range, encoded, index), on_sent)
 
-    async def read_range(start: int, end: int) -> memoryview:
-        if isinstance(shards.spool, MemorySpool):
-            return shards.read_range(index, start, end)
-        return await asyncio.to_thread(shards.read_range, index, start, end)
 
-    request = requests.StoreShard(authorization, index, shards.table)
-    return await upload_shard(pool, node.endpoint, request, read_range, on_sent)
+def _is_forwarded(session: Session, config: Config, encoded: EncodedUpdate) -> bool:
+    """Return whether the nodes should add the parity, because the member's link is slower than theirs."""
+    rates = config.link_rates
+    node_rate = median_low(rates[owner.name] for owner in config.node_owners.values())
+    is_slow = session.gateways is not None or 2 * rates[session.home.name] <= node_rate
+    return (
+        is_slow and encoded.masker is not None and encoded.statement.blob.header.length >= MIN_FORWARDED_BYTES
+    )
 
 
 class SignedUpdate:
@@ -71,6 +85,7 @@ class SignedUpdate:
             check_refusal=partial(check_authorization, session.ledger, self.authorization),
             read_head=session.ledger.find_confirmed_head,
             renew=sender.renew_receipt,
+            forward=sender.forward_shards if _is_forwarded(session, head.config, encoded) else None,
         )
 
     @property
@@ -152,6 +167,8 @@ class _ShardSender:
 
     def __init__(self, session: Session, head: Head, encoded: EncodedUpdate, signed: SignedStatement) -> None:
         self._pool, self._encoded, self._signed = session.pool, encoded, signed
+        self._uploads, self._config = session.uploads, head.config
+        self._gateways = session.gateways.addresses if session.gateways else ()
         self.statement = None if encoded.masker else encoded.statement
         self._holders: list[int | None] = [None] * encoded.shards.geometry.shard_count
         self._announced_count, self._acknowledged_indexes = 0, set[int]()
@@ -197,4 +214,20 @@ class _ShardSender:
     async def renew_receipt(self, node: StorageNode, index: int) -> Receipt:
         request = requests.StoreShard(self._signed, index, self._encoded.shards.table)
         timeout = compute_transfer_timeout(self._encoded.shards.geometry.shard_bytes)
-        return await self._pool.call(node.endpoint, request, Receipt, timeout=timeout, is_idempotent=True)
+        receipt = await self._pool.call(node.endpoint, request, Receipt, timeout=timeout, is_idempotent=True)
+        self._record_receipt(node, index)
+        return receipt
+
+    def _record_receipt(self, node: StorageNode, index: int) -> None:
+        self._acknowledged_indexes.add(index)
+        self._record_holder(node.node_id, index)
+
+    async def forward_shards(self, holders: dict[int, StorageNode]) -> dict[int, Receipt]:
+        """A gateway's own nodes are the preferred forwarders, because its link has the bytes anyway."""
+        request = requests.StoreShard(self._signed, 0, self._encoded.shards.table)
+        nodes = (node.endpoint for node in self._config.nodes.values() if node.state == "active")
+        upload = ForwardedUpload(self._uploads, request, holders, partial(_read_range, self._encoded))
+        receipts = await upload.run([node for node in nodes if node.address in self._gateways])
+        for index in receipts:
+            self._record_receipt(holders[index], index)
+        return receipts

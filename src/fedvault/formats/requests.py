@@ -458,13 +458,14 @@ class StoreShard(Struct, frozen=True, tag="store_shard"):
     `authorization` names the blob, and `table` is its hash table. A repeated request succeeds.
     Without a body, it gets a new receipt if the node has an intact file of the shard.
 
-    A shard above MAX_SHARD_BODY_BYTES is never the body. Unless the node has it, the reply is its first
-    missing stripe, and the chunks follow in StoreShardPiece requests.
+    A shard above MAX_SHARD_BODY_BYTES, or with `opens_upload`, is never the body. Unless the node has it, the
+    reply has a byte for each stripe, which is 1 if it is missing, and StoreShardPiece requests follow.
     """
 
     authorization: SignedStatement
     shard_index: Unsigned
     table: bytes
+    opens_upload: bool = False
 
 
 class ListShards(Struct, frozen=True, tag="list_shards"):

@@ -4,7 +4,7 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta
 
-from fedvault.formats.blobs import Blob, ReceiptClaim
+from fedvault.formats.blobs import MAX_SHARD_COUNT, Blob, ReceiptClaim
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
 from fedvault.formats.model_requests import ExpectModel, PullModelShard, ReadModelDelta, ReadModelSlice
 from fedvault.formats.repair import LossClaim, NodeStateChange
@@ -33,13 +33,25 @@ class StoreRepairedShard(Struct, frozen=True, tag="store_repaired_shard"):
 
 
 class StoreShardPiece(Struct, frozen=True, tag="store_shard_piece"):
-    """A request to keep chunks of a large shard, whose upload the sender's organization has opened.
+    """A request to keep chunks of a shard whose upload is open. Any storage node may send an update's.
 
     The body has the chunks from `first_stripe` on. Reply: Receipt of `claim` once the whole shard is durable,
     and until then None.
     """
 
     claim: ReceiptClaim
+    first_stripe: Unsigned
+
+
+class ForwardStripes(Struct, frozen=True, tag="forward_stripes"):
+    """A request to send each of `holders` its chunks of some stripes of a masked update.
+
+    From the update's sender to any storage node. The body has each data shard's chunks from `first_stripe`
+    on, shard after shard. Reply: None, which proves nothing.
+    """
+
+    blob: Blob
+    holders: Annotated[tuple[Unsigned | None, ...], Meta(max_length=MAX_SHARD_COUNT)]
     first_stripe: Unsigned
 
 
@@ -194,6 +206,7 @@ StorageRequest: TypeAlias = (
     | GetEpochProof
     | StoreShard
     | StoreShardPiece
+    | ForwardStripes
     | ListShards
     | ReadShard
     | ExpectModel

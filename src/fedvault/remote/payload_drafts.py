@@ -191,8 +191,8 @@ class PayloadDraft:
         self._file = None
         return True
 
-    def close(self, *, keeps_file: bool) -> None:
-        """With `keeps_file`, the next draft continues the download."""
+    def close(self, *, keeps_file: bool, waits: bool = False) -> None:
+        """With `keeps_file`, the next draft continues the download. Unless this `waits`, a thread ends it."""
 
         def release_file() -> None:
             file, self._file = self._file, None
@@ -207,7 +207,7 @@ class PayloadDraft:
         self._storage, self._unspilled = None, []
         if self._writer:
             self._writer.submit(release_file)
-            self._writer.shutdown(wait=False)
+            self._writer.shutdown(wait=waits)
         else:
             release_file()
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import compress, groupby
 
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.blobs import Receipt
@@ -21,6 +22,21 @@ from fedvault.runtime.tasks import gather_all
 from fedvault.shards.geometry import Geometry
 
 PIECES_IN_FLIGHT = 4
+PIECE_BYTES = MAX_SHARD_BODY_BYTES // PIECES_IN_FLIGHT
+
+
+async def open_upload(
+    pool: ConnectionPool, endpoint: Endpoint, request: StoreShard | StoreRepairedShard
+) -> Receipt | set[int]:
+    """Return the node's unverified receipt, or else the stripes that it lacks; raise FedvaultError."""
+    geometry = Geometry(get_upload_claim(request).blob.header)
+    timeout = (
+        compute_transfer_timeout(geometry.table_bytes) + geometry.shard_bytes / MIN_DISK_BYTES_PER_SECOND
+    )
+    reply: Receipt | bytes = await pool.call(
+        endpoint, request, Receipt | bytes, timeout=timeout, is_idempotent=True
+    )
+    return reply if isinstance(reply, Receipt) else set(compress(geometry.stripes, reply))
 
 
 async def upload_shard(
@@ -58,7 +74,7 @@ async def upload_shard(
             piece_body = await read_range(
                 stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
             )
-            is_last = stripes.stop == geometry.stripe_count
+            is_last = stripes is missing[-1]
             receipt: Receipt | None = await pool.call(
                 endpoint,
                 StoreShardPiece(claim, stripes.start),
@@ -70,25 +86,18 @@ async def upload_shard(
             )
             receipts.extend(filter(None, [receipt]))
 
-    async def open_upload() -> Receipt | int:
-        reply: Receipt | int = await pool.call(
-            endpoint,
-            request,
-            Receipt | int,
-            timeout=compute_transfer_timeout(0) + disk_seconds,
-            is_idempotent=True,
-        )
-        return reply
-
-    if isinstance(reply := await open_upload(), int):
-        missing = geometry.stripes[max(reply, 0) :]
-        pieces = iter(geometry.split_shard(missing, MAX_SHARD_BODY_BYTES // PIECES_IN_FLIGHT))
+    if isinstance(reply := await open_upload(pool, endpoint, request), set):
+        runs = [[*run] for is_missing, run in groupby(geometry.stripes, reply.__contains__) if is_missing]
+        missing = [
+            item for run in runs for item in geometry.split_shard(range(run[0], run[-1] + 1), PIECE_BYTES)
+        ]
+        pieces = iter(missing)
         # The node may end the upload. The next request shows whether it has the shard, or why it refuses.
         with suppress(RefusedError):
             await gather_all(send_pieces() for _ in range(PIECES_IN_FLIGHT))
-        reply = receipts[0] if receipts else await open_upload()
+        reply = receipts[0] if receipts else await open_upload(pool, endpoint, request)
     elif on_sent:
         on_sent()
-    if isinstance(reply, int):
+    if isinstance(reply, set):
         raise UnavailableError(f"{endpoint.address} has lost the pieces of shard_index={claim.shard_index}")
     return reply

@@ -81,6 +81,8 @@ class Upload:
 
     A receipt counts its node's starts, so one that seems invalid is checked again with `read_head`.
     `renew(node, shard_index)` gets a new receipt, without a transfer, from a node that has the shard.
+
+    `forward(holders)`, by shard index, runs once before any `send`, and returns the receipts that it got.
     """
 
     consortium_id: bytes
@@ -93,6 +95,7 @@ class Upload:
     read_head: Callable[[], Awaitable[Head | None]] | None = None
     renew: Callable[[StorageNode, int], Awaitable[Receipt]] | None = None
     is_excused: Callable[[Source], bool] = lambda _: False
+    forward: Callable[[dict[int, StorageNode]], Awaitable[dict[int, Receipt]]] | None = None
     receipts: dict[int, Receipt] = field(default_factory=dict)
     # By shard index: the nodes whose receipts were discarded since the last call of `complete`.
     _former_holders: dict[int, int] = field(default_factory=dict)
@@ -313,6 +316,21 @@ class Upload:
                 self.transfers.health.expect_reply(node.endpoint, asyncio.get_running_loop().time())
                 start_background_task(probe_holder(self.transfers, node.endpoint))
 
+    async def _forward_shards(self, config: Config) -> None:
+        if (forward := self.forward) is None:
+            return
+        self.forward, stored, node_ids = None, self._stored_indexes or {}, self.plan_holders(config)
+        indexes, holders = range(self.blob.header.code.shard_count), dict[int, int]()
+        for node_id in sorted(node_ids, key=lambda item: not stored.get(item)):
+            free_indexes = [index for index in indexes if index not in holders]
+            holders[min(stored.get(node_id, set()).intersection(free_indexes) or free_indexes)] = node_id
+        # The direct transfers continue on the same nodes.
+        self._stored_indexes = stored | {node_id: {index} for index, node_id in holders.items()}
+        receipts = await forward({index: config.nodes[node_id] for index, node_id in holders.items()})
+        for index, receipt in receipts.items():
+            with suppress(FedvaultError):
+                await self._add_receipt(config, holders[index], index, receipt)
+
     async def _check_refusals(self, has_refusal: asyncio.Event) -> None:
         while await has_refusal.wait():
             has_refusal.clear()
@@ -326,6 +344,7 @@ class Upload:
         """
         self.discard_invalid_receipts(config)
         await self._renew_receipts(config)
+        await self._forward_shards(config)
         header, errors, has_refusal = self.blob.header, dict[Source, FedvaultError](), asyncio.Event()
 
         def record_error(source: Source, error: FedvaultError) -> None:

@@ -21,7 +21,7 @@ GRACE_SECONDS = 1.0
 RESEND_BYTES_PER_SECOND = 2**22
 
 
-async def _run_calls(
+async def run_until_sufficient(
     calls: Iterable[Coroutine[Any, Any, None]],
     is_sufficient: Callable[[], bool],
     get_grace_seconds: Callable[[], float] = lambda: GRACE_SECONDS,
@@ -73,7 +73,7 @@ async def find_stored_shards(
             if listing.is_full and full_nodes is not None:
                 full_nodes.add(node.node_id)
 
-    await _run_calls(map(ask_node, nodes), lambda: is_sufficient(indexes))
+    await run_until_sufficient(map(ask_node, nodes), lambda: is_sufficient(indexes))
     return indexes
 
 
@@ -111,7 +111,7 @@ async def confirm_shards(
                 await send(node, shard_index)
             confirmed.add(shard_index)
 
-    await _run_calls(
+    await run_until_sufficient(
         (
             confirm_shard(index, config.nodes[item])
             for index, item in enumerate(holders)

@@ -4,7 +4,6 @@ import asyncio
 import os
 import random
 import stat
-from types import SimpleNamespace
 
 import pytest
 
@@ -60,17 +59,11 @@ def fill_draft(draft, payload, stripe_count=SHAPE.slice_count):
     return stripes
 
 
-def close_draft(draft, **options):
-    draft.close(**options)
-    if draft._writer:
-        draft._writer.shutdown()
-
-
 def interrupt_download(prefix):
     """Return the file, which has the first 5 slices of PAYLOADS[0]."""
     with pytest.raises(UnavailableError):
         fill_draft(draft := PayloadDraft(SHAPE.length, BufferPool(0), prefix), PAYLOADS[0], 5)
-    close_draft(draft, keeps_file=True)
+    draft.close(keeps_file=True, waits=True)
     (path,) = prefix.parent.iterdir()
     return path
 
@@ -78,7 +71,7 @@ def interrupt_download(prefix):
 def download_payload(prefix, payload):
     stripes = fill_draft(draft := PayloadDraft(SHAPE.length, BufferPool(0), prefix), payload)
     result = draft.get_payload()
-    close_draft(draft, keeps_file=False)
+    draft.close(keeps_file=False, waits=True)
     assert result == payload
     return stripes
 
@@ -104,7 +97,7 @@ def test_concurrent_downloads_share_no_file(prefix):
     download_payload(prefix, PAYLOADS[1])
     assert fill_draft(first, PAYLOADS[0]) == {5, 6, 7}
     assert first.get_payload() == PAYLOADS[0]
-    close_draft(first, keeps_file=False)
+    first.close(keeps_file=False, waits=True)
 
 
 def test_download_needs_no_writable_directory(prefix):
@@ -113,8 +106,11 @@ def test_download_needs_no_writable_directory(prefix):
 
 
 def test_fast_download_into_memory_writes_no_file(tmp_path, monkeypatch):
-    monkeypatch.setattr(payload_drafts, "time", SimpleNamespace(monotonic=lambda: 1.0))
-    fill_draft(PayloadDraft(SHAPE.length, BufferPool(0), tmp_path / "downloads" / "model"), PAYLOADS[0])
+    monkeypatch.setattr(payload_drafts, "SPILL_SECONDS", 600)
+    fill_draft(
+        draft := PayloadDraft(SHAPE.length, BufferPool(0), tmp_path / "downloads" / "model"), PAYLOADS[0]
+    )
+    draft.close(keeps_file=False, waits=True)
     assert not list(tmp_path.iterdir())
 
 

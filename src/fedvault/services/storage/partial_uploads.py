@@ -60,8 +60,8 @@ class PartialUploads:
     def __init__(self, node: NodeContext, uploads: Uploads) -> None:
         self._node, self._uploads = node, uploads
         self._partial_uploads: dict[_UploadId, PartialUpload] = {}
-        # By the id of the body buffer, which the server passes back.
-        self._pieces: dict[int, tuple[PartialUpload, range]] = {}
+        # By the id of the body buffer, which the server passes back: the upload, the stripes and the sender.
+        self._pieces: dict[int, tuple[PartialUpload, range, str]] = {}
         self._piece_bytes: Counter[str] = Counter()
         node.follower.listeners.append(lambda blocks: self._discard_refused_uploads())
 
@@ -97,7 +97,7 @@ class PartialUploads:
     async def _evict_idle_uploads(self, peer: Identity, request: UploadRequest) -> None:
         """Abandoned uploads must not lock their sender out, so the oldest give way to a new one."""
         while account := self._uploads.find_full_account(peer, request):
-            active = {upload for upload, _ in self._pieces.values()}
+            active = {upload for upload, _, _ in self._pieces.values()}
             idle = (item for item in self._partial_uploads.values() if item not in active)
             oldest = next((item for item in idle if item.admission.account == account), None)
             if oldest is None or oldest.admission.purpose == "model" or oldest.lock.locked():
@@ -141,16 +141,18 @@ class PartialUploads:
             if (upload := self._partial_uploads.get(upload_id)) is None or upload.admission is not admission:
                 uploads.release_admission(admission)
 
-    async def answer_request(self, peer: Identity, request: UploadRequest) -> Receipt | int:
+    async def answer_request(self, peer: Identity, request: UploadRequest) -> Receipt | bytes:
         if isinstance(upload := await self.open_upload(peer, request), Receipt):
             return upload
         return await self.get_progress(upload)
 
-    async def get_progress(self, upload: PartialUpload) -> Receipt | int:
-        """Return the first missing stripe, or the receipt. The last piece may have outlived its call."""
+    async def get_progress(self, upload: PartialUpload) -> Receipt | bytes:
+        """Return which stripes are missing, or the receipt. The last piece may have outlived its call."""
         async with upload.lock:
             if upload.file.missing_stripes:
-                return min(upload.file.missing_stripes)
+                return bytes(
+                    map(upload.file.missing_stripes.__contains__, Geometry(upload.file.blob.header).stripes)
+                )
         return self._sign_receipt(upload)
 
     def _sign_receipt(self, upload: PartialUpload) -> Receipt:
@@ -201,7 +203,11 @@ class PartialUploads:
     def admit_piece(self, peer: Identity, request: StoreShardPiece, length: int) -> memoryview:
         """Return the buffer for the piece, until `store_piece` or `release_piece`."""
         header, organization = request.claim.blob.header, peer.organization
-        if (upload := self._partial_uploads.get((peer.role, organization, request.claim))) is None:
+        upload = self._partial_uploads.get((peer.role, organization, request.claim))
+        if upload is None and peer.role == "storage":
+            # A forwarder needs no permission, because only the chunks of the sender's table are kept.
+            upload = self._partial_uploads.get(("member", header.member, request.claim))
+        if upload is None:
             raise RefusedError(f"{peer.name} has no open upload of {describe_blob(header)}", "not_found")
         geometry = Geometry(header)
         stripes = range(request.first_stripe, request.first_stripe + length // geometry.chunk_bytes)
@@ -214,20 +220,20 @@ class PartialUploads:
         if stripes.stop == geometry.stripe_count:
             self._uploads.expect_shard(upload.admission)
         body = self._node.files.buffers.allocate(length)
-        self._pieces[id(body)] = upload, stripes
+        self._pieces[id(body)] = upload, stripes, organization
         self._piece_bytes[organization] += length
         return body
 
     def release_piece(self, body: memoryview) -> None:
-        upload, _ = self._pieces.pop(id(body))
-        self._piece_bytes[upload.peer.organization] -= len(body)
-        if all(other is not upload for other, _ in self._pieces.values()):
+        upload, _, organization = self._pieces.pop(id(body))
+        self._piece_bytes[organization] -= len(body)
+        if all(other is not upload for other, _, _ in self._pieces.values()):
             self._uploads.release_readers(upload.admission)
 
     async def store_piece(self, body: memoryview) -> Receipt | None:
         if id(body) not in self._pieces:
             raise InvalidInputError("the request has no chunks as its body")
         try:
-            return await self.store_chunks(*self._pieces[id(body)], body)
+            return await self.store_chunks(*self._pieces[id(body)][:2], body)
         finally:
             self.release_piece(body)

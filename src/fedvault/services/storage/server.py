@@ -22,6 +22,7 @@ from fedvault.services.storage.challenges import Challenger
 from fedvault.services.storage.collector import Collector
 from fedvault.services.storage.database_file import is_corruption
 from fedvault.services.storage.erased_uploads import UploadEraser
+from fedvault.services.storage.forwarder import Forwarder
 from fedvault.services.storage.model_duties import ModelDuties
 from fedvault.services.storage.model_pulls import ModelPulls
 from fedvault.services.storage.node import NodeContext
@@ -63,6 +64,8 @@ def _identify_body(request: object) -> object:
 
 
 def _is_sent_in_pieces(request: StoreShard | storage.StoreRepairedShard) -> bool:
+    if isinstance(request, StoreShard) and request.opens_upload:
+        return True
     return Geometry(storage.get_upload_claim(request).blob.header).shard_bytes > storage.MAX_SHARD_BODY_BYTES
 
 
@@ -71,7 +74,7 @@ class StorageServer:
         self._node = node
         self._is_ready = asyncio.Event()
         self._uploads, self._reads, self._relay = Uploads(node), Reads(node), Relay(node)
-        self._partial_uploads = PartialUploads(node, self._uploads)
+        self._partial_uploads, self._forwarder = PartialUploads(node, self._uploads), Forwarder(node)
         self._model_pulls = ModelPulls(node, self._uploads, self._partial_uploads)
         self._model_duties = ModelDuties(node, self._relay, self._model_pulls)
         self._repairer, self._challenger, self._collector = Repairer(node), Challenger(node), Collector(node)
@@ -144,7 +147,10 @@ class StorageServer:
             raise UnavailableError("the storage node's database is corrupt") from error
 
     async def _allocate_body(self, peer_key: bytes, request: object, length: int) -> memoryview:
-        if not isinstance(request, StoreShard | storage.StoreRepairedShard | storage.StoreShardPiece):
+        if not isinstance(
+            request,
+            StoreShard | storage.StoreRepairedShard | storage.StoreShardPiece | storage.ForwardStripes,
+        ):
             raise InvalidInputError(f"{type(request).__name__} takes no body")
         if length > storage.MAX_SHARD_BODY_BYTES:
             raise InvalidInputError(
@@ -152,9 +158,9 @@ class StorageServer:
             )
         peer = await self._identify_peer(peer_key, request)
         if isinstance(request, storage.StoreShardPiece):
-            if peer.role == "member":
-                self._reads.freshness.start_barrier()
             return self._partial_uploads.admit_piece(peer, request, length)
+        if isinstance(request, storage.ForwardStripes):
+            return await self._forwarder.admit_stripes(peer, request, length)
         if isinstance(request, StoreShard):
             # The barrier ends during the upload, so the aggregators' reads do not wait for it.
             self._reads.freshness.start_barrier()
@@ -164,6 +170,8 @@ class StorageServer:
     def _release_body(self, peer_key: bytes, request: object, body: memoryview) -> None:
         if isinstance(request, storage.StoreShardPiece):
             self._partial_uploads.release_piece(body)
+        elif isinstance(request, storage.ForwardStripes):
+            self._forwarder.release_stripes(request, body)
         else:
             self._uploads.end_upload(body)
 
@@ -183,7 +191,14 @@ class StorageServer:
         if isinstance(request, GetStatus):
             return self._get_status(request.checks_disk)
         if isinstance(request, storage.StoreShardPiece):
-            return await self._partial_uploads.store_piece(call.body)
+            if (
+                receipt := await self._partial_uploads.store_piece(call.body)
+            ) and not request.claim.generation:
+                self._reads.freshness.start_barrier()
+            return receipt
+        if isinstance(request, storage.ForwardStripes):
+            await self._forwarder.forward_stripes(request, call.body)
+            return None
         if call.body:
             return await self._uploads.store(call.body)
         peer = await self._identify_peer(call.peer_key, request)

@@ -1,0 +1,75 @@
+"""A trainer on a slow link sends its payload once, and storage nodes add the parity."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedvault.formats.blobs import Blob, BlobHeader
+from fedvault.formats.storage_requests import ForwardStripes
+from fedvault.shards.geometry import Geometry
+from tests.cluster.harness import write_sliced_layout
+from tests.support import faulty_storage
+from tests.support.crafted_blobs import call_node, get_error_code
+from tests.support.faulty_servers import count_faults, start_faulty
+from tests.support.proxied_commands import MEMBER, count_proxy_bytes, write_update
+
+
+def create_slow_trainer(create_cluster, tmp_path, slice_count, privacy="masked"):
+    members = [{"name": f"member-{index:02}", "link_mbit": 1000 if index else 100} for index in range(4)]
+    layout = write_sliced_layout(tmp_path, slice_count)
+    return create_cluster(members, layout=layout, aggregation={"privacy": privacy})
+
+
+def check_round(cluster):
+    assert len(cluster.run_round(cluster.members[1:]).manifest.inputs) == len(cluster.members)
+
+
+@pytest.mark.parametrize("slice_count", [160, 280], ids=["small shards", "large shards"])
+def test_payload_crosses_the_link_once(create_cluster, tmp_path, slice_count):
+    """The shards have 3 times its length."""
+    cluster = create_slow_trainer(create_cluster, tmp_path, slice_count)
+    length = write_update(cluster, tmp_path / "update")
+    byte_count, _ = count_proxy_bytes(
+        cluster, "submit", tmp_path / "update", "--round", 1, reset_bytes=10**7, byte_rate=10**7
+    )
+    # On a busy machine, a holder that lags behind the others gets its shard directly.
+    assert length < byte_count < 2.2 * length
+    check_round(cluster)
+
+
+@pytest.mark.parametrize("behavior", ["forward_nothing", "forward_wrong_bytes", "stall_forwarding"])
+def test_faulty_forwarders_cost_only_time(create_cluster, tmp_path, behavior):
+    cluster = create_slow_trainer(create_cluster, tmp_path, 280)
+    names = [name for member in cluster.members[1:] for name in cluster.list_names("storage", member)]
+    start_faulty(cluster, getattr(faulty_storage, behavior), names)
+    write_update(cluster, tmp_path / "update")
+    cluster.run_cli("submit", tmp_path / "update", "--round", 1, home=MEMBER)
+    assert count_faults(cluster, *names)
+    check_round(cluster)
+
+
+@pytest.mark.parametrize("privacy", ["masked", "plaintext"])
+def test_node_forwards_only_the_callers_masked_update_of_the_open_round(create_cluster, tmp_path, privacy):
+    cluster = create_slow_trainer(create_cluster, tmp_path, 2, privacy)
+    cluster.get_client().get_model()
+    header = BlobHeader(1, MEMBER, cluster.genesis.masked_shape, cluster.genesis.config.storage.code)
+    request = ForwardStripes(Blob(header, bytes(32)), tuple(range(6)), 0)
+    stripe = bytes(2 * Geometry(header).chunk_bytes)
+
+    def forward_stripe(caller=MEMBER, body=stripe, **changes):
+        return call_node(cluster, (caller, "client"), replace(request, **changes), None, body=body)
+
+    if privacy == "plaintext":
+        assert get_error_code(forward_stripe) == "unauthorized"
+        return
+    assert forward_stripe() is None
+    for expected_code, options in [
+        ("unauthorized", {"caller": "member-01"}),
+        ("unauthorized", {"blob": Blob(replace(header, round_id=0), bytes(32))}),
+        ("invalid_input", {"body": b""}),
+        ("invalid_input", {"body": stripe[:-1]}),
+        ("invalid_input", {"first_stripe": 2}),
+        ("invalid_input", {"holders": (0,) * 6}),
+        ("invalid_input", {"holders": (0, 1, 2, 3, 4, 99)}),
+        ("invalid_input", {"holders": (0, 1)}),
+    ]:
+        assert get_error_code(forward_stripe, **options) == expected_code, options
