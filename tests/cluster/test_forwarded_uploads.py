@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.storage_requests import ForwardStripes
+from fedvault.ledger.placement import select_nodes
+from fedvault.remote.shard_writer import rank_upload_nodes
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import write_sliced_layout
 from tests.support import faulty_storage
@@ -39,7 +41,10 @@ def test_payload_crosses_the_link_once(create_cluster, tmp_path, slice_count):
 @pytest.mark.parametrize("behavior", ["forward_nothing", "forward_wrong_bytes", "stall_forwarding"])
 def test_faulty_forwarders_cost_only_time(create_cluster, tmp_path, behavior):
     cluster = create_slow_trainer(create_cluster, tmp_path, 280)
-    names = [name for member in cluster.members[1:] for name in cluster.list_names("storage", member)]
+    config = cluster.genesis.config
+    ranking = rank_upload_nodes(config, cluster.genesis.consortium_id, 1, MEMBER)
+    # The first holders are the forwarders.
+    names = [config.nodes[node_id].name for node_id in select_nodes(config, config.storage, (), ranking, 2)]
     start_faulty(cluster, getattr(faulty_storage, behavior), names)
     write_update(cluster, tmp_path / "update")
     cluster.run_cli("submit", tmp_path / "update", "--round", 1, home=MEMBER)

@@ -5,7 +5,11 @@ import math
 import socket
 import struct
 from collections import Counter
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
+
+from fedvault.network.pool import ConnectionPool
+from fedvault.network.server import Server
+from tests.unit.network.support import CLIENT, CLIENT_KEY, SERVER_KEY, allocate_bytearray, create_endpoint
 
 BUFFER_BYTES = 2**14
 
@@ -83,3 +87,20 @@ class ResettingRelay:
         finally:
             self._writers.discard(writer)
             writer.close()
+
+
+@asynccontextmanager
+async def start_resetting_calls(handler, request_type, reset_bytes):
+    """Yield a relay, and a `pool.call` that reaches `handler` through it, whichever endpoint it is given."""
+    server = Server(
+        SERVER_KEY, handler, request_type, find_identity=lambda _: CLIENT, allocate_body=allocate_bytearray
+    )
+    await server.start("127.0.0.1:0")
+    pool = ConnectionPool(CLIENT_KEY)
+    try:
+        async with ResettingRelay(reset_bytes) as relay:
+            target = create_endpoint(await relay.listen(server.address))
+            yield relay, lambda endpoint, *arguments, **options: pool.call(target, *arguments, **options)
+    finally:
+        await pool.close()
+        await server.close()

@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections import deque
-from functools import partial
 
 from fedvault.adapters.payload import PayloadBytes
 from fedvault.adapters.payload_files import read_model_fingerprint
@@ -14,7 +13,7 @@ from fedvault.formats.config import Config
 from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, StoreInitialModel
 from fedvault.formats.spec import AdapterSpec
 from fedvault.remote.task_history import fetch_creation_digest
-from fedvault.remote.transfers import compute_transfer_timeout, transfer_part
+from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, compute_transfer_timeout
 from fedvault.runtime.tasks import set_stage, start_tasks
 
 MIN_GRACE_SECONDS = 1.0
@@ -40,8 +39,13 @@ async def upload_initial_model(
                 request = StoreInitialModel(proposal_digest, fingerprint, index)
                 endpoint = config.active_aggregators[name].endpoint
                 timeout = compute_transfer_timeout(len(committee) * len(data))
-                await transfer_part(
-                    index, partial(pool.call, endpoint, request, None, body=data, timeout=timeout)
+                await pool.call(
+                    endpoint,
+                    request,
+                    None,
+                    body=data,
+                    timeout=timeout,
+                    min_byte_rate=MIN_HOLDER_BYTES_PER_SECOND,
                 )
         except FedvaultError as error:
             errors.append(f"{name}: {error}")

@@ -122,8 +122,9 @@ class ClientConnection(ControlConnection):
         self.call_slots = asyncio.Semaphore(limits.max_client_calls)
         self.handshake_ended = asyncio.Event()
         self.close_error: FedvaultError | None = None
-        # Whether the session has ended although its server may still be reachable.
-        self.is_interrupted = self._has_violation = False
+        # Whether the session has ended although its server may still be reachable. A refusal or a violation
+        # of the protocol is final.
+        self.is_interrupted = self._is_failure_final = False
         self.connect_task = self.loop.create_task(self.open_socket(self))
         self.server_key = b""
         self.opener = DataConnections(self, data_limit)
@@ -261,7 +262,7 @@ class ClientConnection(ControlConnection):
             # The gateway can forge the alert of another release, and none of its errors may be final.
             if isinstance(error, ProtocolVersionError):
                 error = UnavailableError(str(error))
-        self._has_violation = isinstance(error, InvalidInputError)
+        self._is_failure_final = isinstance(error, InvalidInputError)
         super()._fail(error)
 
     def handle_close(self, error: FedvaultError) -> None:
@@ -271,7 +272,7 @@ class ClientConnection(ControlConnection):
             peer.backoff = 0.0
         peer.backoff = min(max(2 * peer.backoff, limits.min_reconnect_backoff), limits.max_reconnect_backoff)
         is_reachable = self._probe.is_established if self._probe else self.is_established
-        self.is_interrupted = is_reachable and error.code == "unavailable" and not self._has_violation
+        self.is_interrupted = is_reachable and error.code == "unavailable" and not self._is_failure_final
         peer.connection, peer.is_down, peer.reconnect_time = None, True, now + peer.backoff
         try:
             if error.code == "unauthorized" and self._switch_key(peer):
@@ -421,6 +422,7 @@ class ClientConnection(ControlConnection):
         elif call is not None:
             self.fail_call(call, frames.decode_error(payload), cancel_remote=False)
         elif call_id == 0:
+            self._is_failure_final = True
             self.close(frames.decode_error(payload))
 
     def _handle_reply(self, call: PendingCall, payload: bytes, body_length: int) -> None:

@@ -80,7 +80,7 @@ class ForwardedUpload:
                 ForwardStripes(self._blob, holders, stripes.start),
                 None,
                 body=body,
-                timeout=compute_transfer_timeout(len(body)),
+                timeout=compute_transfer_timeout(0),
                 min_byte_rate=MIN_HOLDER_BYTES_PER_SECOND,
             )
         except BaseException:

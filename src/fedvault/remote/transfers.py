@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeVar
@@ -24,26 +24,11 @@ MIN_TRANSFER_BYTES_PER_SECOND = 100_000
 MIN_HOLDER_BYTES_PER_SECOND = 5_000
 # The event loop rounds its timers to this resolution.
 TIMER_RESOLUTION_SECONDS = 0.001
-MAX_ATTEMPTS_PER_PART = 4
 
 
 def compute_transfer_timeout(byte_count: int) -> float:
     """Return the timeout of a transfer. The scheduler replaces a slow one much sooner."""
     return 20.0 + byte_count / MIN_TRANSFER_BYTES_PER_SECOND
-
-
-async def transfer_part(part_index: int, transfer: Callable[[], Awaitable[object]]) -> None:
-    """Transfer one of consecutive parts, again after a lost connection unless it is the first.
-
-    A timeout or a refusal is final.
-    """
-    for remaining_count in reversed(range(MAX_ATTEMPTS_PER_PART if part_index else 1)):
-        try:
-            await transfer()
-            return
-        except UnavailableError as error:
-            if error.code != "unavailable" or not remaining_count:
-                raise
 
 
 @dataclass(slots=True)

@@ -1,9 +1,9 @@
 """What a member can make an aggregator keep as a proposed model 0."""
 
 import asyncio
+import math
 import shutil
 import threading
-from collections import Counter
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -15,6 +15,7 @@ from fedvault.formats.governance import SetAggregatorMachines
 from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, ReadInitialModel, StoreInitialModel
 from fedvault.formats.round_ids import TaskRound
 from fedvault.formats.spec import build_payload_header
+from fedvault.network.server import Reply
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services import read_limits
 from fedvault.services.aggregator import initial_models, spooled_payload
@@ -22,6 +23,7 @@ from fedvault.shards.fingerprints import compute_fingerprint
 from tests.support.governance import TASK_SPEC, build_task_creation
 from tests.support.ledger_scenario import Scenario
 from tests.support.local_ledger import LocalLedgerClient
+from tests.support.resetting_relay import start_resetting_calls
 from tests.unit.network.support import run_async
 
 PAYLOAD = build_payload_header(TASK_SPEC, "float32") + b"marker, " * 16
@@ -217,18 +219,19 @@ async def test_stalling_aggregators_do_not_delay_the_download(scenario, models, 
 
 @run_async
 async def test_download_continues_after_each_connection_reset(scenario, models, peers, monkeypatch):
-    part_bytes, call_counts = 16, Counter()
+    part_bytes, reset_indexes = 16, set()
 
-    async def read_part(endpoint, request, reply_type, into, **options):
-        call_counts[endpoint] += 1
-        if call_counts[endpoint] % 3 == 0:
-            raise UnavailableError("the connection is lost")
-        into[:] = PAYLOAD[request.part_index * part_bytes :][:part_bytes]
+    def read_part(call):
+        if (index := call.request.part_index) not in reset_indexes and index % 3 == 0:
+            reset_indexes.add(index)
+            relay.reset_connections()
+        return Reply(None, PAYLOAD[index * part_bytes :][:part_bytes])
 
     monkeypatch.setattr(initial_models, "INITIAL_MODEL_PART_BYTES", part_bytes)
-    peers.call = read_part
     create_task(scenario)
-    assert (await models.load_model(scenario.config.for_task("second")))[:] == PAYLOAD
+    async with start_resetting_calls(read_part, ReadInitialModel, math.inf) as (relay, peers.call):
+        assert (await models.load_model(scenario.config.for_task("second")))[:] == PAYLOAD
+    assert len(reset_indexes) > 1
 
 
 @run_async

@@ -1,6 +1,7 @@
 """The aggregators that get a new task's model 0."""
 
 import asyncio
+import random
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -8,9 +9,11 @@ import pytest
 
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.errors import UnavailableError
-from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES
+from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, StoreInitialModel
 from fedvault.governance.initial_models import upload_initial_model
 from tests.support.consortium import create_genesis
+from tests.support.resetting_relay import start_resetting_calls
+from tests.unit.network.support import run_async
 
 GENESIS = create_genesis(7, aggregator_count=7)
 COMMITTEE = [machine.organization for machine in plan_partitions(GENESIS, GENESIS.config)[0].committee]
@@ -36,15 +39,18 @@ def test_other_aggregators_replace_those_of_the_committee_that_are_down():
         upload_model(COMMITTEE)
 
 
-def test_upload_continues_after_a_connection_reset():
-    reset_endpoints = set()
+@run_async
+async def test_upload_continues_after_a_connection_reset():
+    """No connection outlasts a part."""
+    payload, parts = random.Random(0).randbytes(INITIAL_MODEL_PART_BYTES + 1), {}
+    config = create_genesis(4, aggregator_count=3).config
 
-    async def call_aggregator(endpoint, request, *arguments, **options):
-        if request.part_index and endpoint not in reset_endpoints:
-            reset_endpoints.add(endpoint)
-            raise UnavailableError("the connection is lost")
+    def store_part(call):
+        parts[call.request.part_index] = bytes(call.body)
 
-    pool = SimpleNamespace(call=call_aggregator, close=AsyncMock())
-    session = SimpleNamespace(genesis=GENESIS, create_proposer_pool=lambda: pool)
-    payload = memoryview(bytes(INITIAL_MODEL_PART_BYTES + 1))
-    assert asyncio.run(upload_initial_model(session, GENESIS.config, bytes(32), payload)) == sorted(COMMITTEE)
+    async with start_resetting_calls(store_part, StoreInitialModel, len(payload) // 2) as (relay, call):
+        pool = SimpleNamespace(call=call, close=AsyncMock())
+        session = SimpleNamespace(genesis=GENESIS, create_proposer_pool=lambda: pool)
+        holders = await upload_initial_model(session, config, bytes(32), memoryview(payload))
+    assert len(holders) >= config.aggregator_threshold and relay.reset_count >= 2
+    assert parts[0] + parts[1] == payload

@@ -6,7 +6,6 @@ import shutil
 import time
 from collections import defaultdict, deque
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -29,7 +28,7 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Reply
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.task_history import fetch_creation_digest
-from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, compute_transfer_timeout, transfer_part
+from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, compute_transfer_timeout
 from fedvault.runtime.files import create_directory, write_file
 from fedvault.runtime.tasks import start_tasks, wait_uninterrupted
 from fedvault.services.aggregator.spooled_payload import SpooledPayload
@@ -239,8 +238,7 @@ class InitialModels:
             for index, start in enumerate(range(0, length, INITIAL_MODEL_PART_BYTES)):
                 part = allocate_buffer(min(INITIAL_MODEL_PART_BYTES, length - start))
                 timeout = compute_transfer_timeout(len(part))
-                read = partial(
-                    self._pool.call,
+                await self._pool.call(
                     endpoint,
                     ReadInitialModel(build_round_id(task, 0), index),
                     None,
@@ -248,7 +246,6 @@ class InitialModels:
                     timeout=timeout,
                     min_byte_rate=MIN_HOLDER_BYTES_PER_SECOND,
                 )
-                await transfer_part(index, read)
                 payload.append_part(part)
             if await asyncio.to_thread(_is_initial_model, definition, payload):
                 return payload
