@@ -86,16 +86,10 @@ def measure_round(cluster, options):
     cluster.run_cli(
         "model", "get", "--round", 0, "--wait", "--output", directory / "parent", "--timeout", 3000
     )
+    # Half of model 0 is zeros, some of which a restarted download would find in the holes of its file.
+    arguments = "model", "get", "--output", directory / "model-0"
     asyncio.run(
-        run_command(
-            cluster,
-            options,
-            length,
-            "model",
-            "get",
-            "--output",
-            directory / "model-0",
-        )
+        run_command(cluster, argparse.Namespace(**vars(options) | {"kill": False}), length, *arguments)
     )
     shutil.rmtree(directory / "model-0")
     for index, member in enumerate(cluster.members):

@@ -31,6 +31,8 @@ MIN_PEAK_PEER_COUNT, MIN_PEAK_BYTE_RATE = 3, 100_000
 MIN_BUSY_FRACTION = 0.4
 # On a faster link, a duplicate costs less time than the wait for the backlog (journal/2341).
 MAX_SLOW_BYTE_RATE = 25e6
+# Transfers that start later take a share of the link too.
+BACKLOG_FACTOR = 2
 
 
 class Direction(NamedTuple):
@@ -282,7 +284,7 @@ class Scheduler:
             if silent_seconds >= min(timeout, max(MIN_STALL_SECONDS, stall_seconds) + job.wait_seconds):
                 return True
             # A proxy or a policer hides the link's queue. No duplicate helps while that may explain the time.
-            if seconds < transfer.backlog_bytes / peak_rate + self._slack_seconds:
+            if seconds < BACKLOG_FACTOR * transfer.backlog_bytes / peak_rate + self._slack_seconds:
                 return False
             # At its mean rate, a transfer that was spared has ended by twice the timeout. A liar's has not.
             is_overtaken = transfer.project_seconds(now) - seconds >= typical_seconds
