@@ -5,8 +5,9 @@ A model that wrote none of the code tested running clusters with each tolerated 
 | Find | Cause | Result |
 | --- | --- | --- |
 | After a recovery, one member read a lost round's update exactly. | A round could reopen with a lost round's context, and so with its pair seeds. Their release for an absent trainer completed the self seed in the lost model record. | The context covers the opening height and a digest of all `log_loss` nonces. A count would repeat in a second recovery from one backup. The client's separate identity of a round is gone. |
-| An inspector's key rotation blocked the slower of two tasks for good. | A round pinned the key, but a server has one. | A round pins the name. The current key applies at once, and the ledger accepts both. Serving several keys was the alternative, and would keep a stolen key in use. |
-| One inspector solved an update that changed 200 values. | The minimum counted the model's values, not the changed ones. | The client refuses fewer than 1,024 changes. Noise in the projection would have to be as large as the update, and would loosen the bound. |
+| An inspector's key rotation blocked the slower of two tasks for good. | A round pinned the key, but a server has one. | It serves under its current key, and signs approvals with the pinned one. My first fix let the ledger accept either key, so two rotations voided an approval in flight. |
+| After `validator recover --absent`, the round stayed open, and an inspector that had missed its lost decision released a second sum. | Absent validators commit no `log_loss`, and up to f such records may be lies. | An inspector that has released approves nothing more in that round, and the runbook ends it. A liar can still replay lost records whose seeds that third inspector has. That needs lost blocks, so it is beyond the tolerances. |
+| One inspector solved an update that changed 200 values. | The minimum counted the model's values, not the changed ones. | The client refuses fewer than 1,024 changes. Noise in the projection would have to be as large as the update, and would loosen the bound. Weight decay defeats the count. A limit on concentration would also refuse correct updates with outliers, so the manual states that case. |
 | One member recovered 85 to 95% of two `bfloat16` updates from a model. | The sum has about 15 bits a value, and each change about 4. Different weights keep them apart. | **Not fixed.** See below. |
 | Three liars in one committee certified a parent that isolates one site's update. | That is beyond the 2 tolerated aggregators. | Promise 10 now states that assumption. Refusing a disputed parent would let one lying replayer stop all training. |
 | The ledger's `adapter_fingerprint` confirms an exact guess. | It is an unkeyed hash. | Stated. A key would have to outlive rotations and restored homes, or the ledger's rules against a second sum would miss a repeat. |

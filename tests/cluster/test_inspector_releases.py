@@ -117,6 +117,18 @@ def test_second_decision_gets_no_release(cluster, tmp_path, has_lost_disk):
             current.request_release()
 
 
+def test_round_whose_released_decision_is_lost_gets_no_further_approval(cluster, tmp_path):
+    current = UndecidedRound(cluster)
+    save_data(cluster, cluster.list_names("validator"), tmp_path)
+    current.certify_updates(cluster.members[1:])
+    update = current.craft_update("member-00")
+    current.decide()
+    assert list(current.request_release()) == cluster.members[1:]
+    fork_ledger(cluster, tmp_path)
+    with pytest.raises(RefusedError, match="that the ledger has lost"):
+        request_approval(update)
+
+
 def test_old_disk_releases_nothing_for_a_round_that_has_ended(cluster, tmp_path):
     current = UndecidedRound(cluster)
     current.certify_updates()

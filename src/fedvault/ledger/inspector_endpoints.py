@@ -1,4 +1,4 @@
-"""Where an inspector is reached. A round pins its name, whereas a new address or key applies at once."""
+"""Where an inspector is reached: at its current address and key. Only its approvals need the pinned key."""
 
 from fedvault.formats.config import Config, Endpoint
 

@@ -24,7 +24,6 @@ from fedvault.formats.state import FingerprintEntry
 from fedvault.formats.thresholds import compute_majority
 from fedvault.ledger import authorization, decisions, rounds
 from fedvault.ledger.adapter_uses import find_use
-from fedvault.ledger.inspector_endpoints import get_inspector_endpoint
 from fedvault.ledger.masked_rows import find_masked_round, put_masking, read_maskings
 from fedvault.ledger.task_changes import MAX_TASK_COUNT
 from fedvault.ledger.transition import Transition
@@ -58,9 +57,8 @@ def _check_approvals(transition: Transition, record: MaskedUpdateRecord) -> None
     for item in approvals:
         if item.member not in inspectors:
             raise RefusedError(f"{item.member!r} is not an inspector of round {claim[0]}")
-        current = get_inspector_endpoint(transition.config, transition.round_config, item.member)
-        keys = list(dict.fromkeys((current.public_key, inspectors[item.member].endpoint.public_key)))
-        transition.check_signature(keys, Tag.INSPECTION, claim, item.signature)
+        key = inspectors[item.member].endpoint.public_key
+        transition.check_signature([key], Tag.INSPECTION, claim, item.signature)
 
 
 def _check_never_plaintext(transition: Transition, member: str, earlier: FingerprintEntry | None) -> None:

@@ -138,7 +138,7 @@ async def collect_approvals(
         if is_standby:
             return
         if not signature or not is_signature_valid(
-            endpoint.public_key, Tag.INSPECTION, consortium_id, claim, signature
+            inspectors[name].endpoint.public_key, Tag.INSPECTION, consortium_id, claim, signature
         ):
             raise IntegrityError("its signature is invalid")
         approvals[name] = signature

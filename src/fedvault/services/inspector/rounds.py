@@ -126,6 +126,13 @@ class InspectedRound:
         check_seeds(member, masking, seeds)
         await self._view.changes.wait_until(lambda: self._is_loaded or self._has_ended, None)
         self._check_current()
+        if self._logged_decision and not self.head.state.decision:
+            # An inspector that has missed the lost decision would release seeds for a second one.
+            raise RefusedError(
+                f"it has released seeds for a decision of round {self.round_id} that the ledger has lost; "
+                "end the round with `fedvault governance propose --rollback`",
+                "round_closed",
+            )
         if len(self._challenges[member] | {claim}) > MAX_CHALLENGE_COUNT:
             raise RefusedError(
                 f"{member!r} has had {MAX_CHALLENGE_COUNT} other updates inspected in round {self.round_id}; "

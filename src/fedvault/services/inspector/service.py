@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
-from fedvault.errors import FedvaultError, RefusedError
+from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.config import Endpoint, Identity
 from fedvault.formats.encoding import Name, Tag
 from fedvault.formats.governance import InvestigationQuery
@@ -22,7 +22,6 @@ from fedvault.formats.round_ids import RoundId, split_round_id
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.ledger.authorization import check_round_open, check_sender
 from fedvault.ledger.heads import Head
-from fedvault.ledger.inspector_endpoints import get_inspector_endpoint
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Call, Server
 from fedvault.remote.ledger_client import LedgerClient
@@ -118,8 +117,9 @@ class InspectorService:
         if request.is_standby:
             await inspected.keep_seeds(statement, request.seeds)
             return None
-        endpoint = get_inspector_endpoint(inspected.head.config, inspected.head.round_config, home.name)
-        key = home.load_signing_key(self._options.key_name, endpoint.public_key)
+        pinned_key = inspected.head.round_config.active_inspectors[home.name].endpoint.public_key
+        if (key := home.load_signing_key(self._options.key_name, pinned_key)).public_key != pinned_key:
+            raise UnavailableError(f"its key file lacks the key that round {statement.round_id} pins")
         await inspected.approve_update(statement, request.seeds)
         return key.sign(Tag.INSPECTION, home.genesis.consortium_id, statement.inspection_claim)
 
