@@ -4,7 +4,6 @@ import os
 import re
 import shutil
 import subprocess
-from functools import partial
 
 import pytest
 
@@ -105,9 +104,10 @@ def test_old_backup_restores_a_lost_member(cluster, tmp_path, monkeypatch, priva
     assert cluster.get_client().list_evidence() == []
     with Client(home) as client:
         assert client.get_update(1, MEMBER, timeout=TIMEOUT).round_number == 1
-        read_update = client.open_update if privacy == "masked" else partial(client.get_update, member=MEMBER)
-        assert read_update(1, timeout=TIMEOUT).tensors
-        with pytest.raises(
-            FedvaultError, match=r"no secret in .*decryption\.key opens|key that the round pins"
-        ):
-            read_update(2, timeout=TIMEOUT)
+        if privacy == "masked":
+            # Round 2 has pinned the key from before the rotation.
+            assert client.open_update(1, timeout=TIMEOUT).tensors
+            assert client.open_update(2, timeout=TIMEOUT).tensors
+        else:
+            with pytest.raises(FedvaultError, match=r"no secret in .*decryption\.key opens"):
+                client.get_update(2, MEMBER, timeout=TIMEOUT)

@@ -17,7 +17,7 @@ from fedvault.local_cluster.creation import create_local_member
 from fedvault.local_cluster.ports import reserve_ports
 from fedvault.local_cluster.temporary import guard_cluster
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import SMALL_MODEL, run_cli, wait_until, write_small_layout
+from tests.cluster.harness import SMALL_MODEL, THREE_AGGREGATORS, run_cli, wait_until, write_small_layout
 from tests.cluster.runbooks import open_runbook
 
 
@@ -83,7 +83,7 @@ def test_cluster_life_cycle(tmp_path):
 
 
 def test_start_follows_governance(create_cluster):
-    cluster = create_cluster(5)
+    cluster = create_cluster(5, aggregation=THREE_AGGREGATORS)
     addresses = [f"127.0.0.1:{port}" for port in cluster.spare_ports]
 
     def start_cluster(*names):
@@ -129,7 +129,8 @@ def test_start_follows_governance_while_the_auditor_is_suspended(cluster):
     assert {item["state"] for item in get_processes(cluster.directory).values()} == {"ready"}
 
 
-def test_start_does_not_wait_for_a_running_process_that_the_ledger_refuses(cluster):
+def test_start_does_not_wait_for_a_running_process_that_the_ledger_refuses(create_cluster):
+    cluster = create_cluster(aggregation=THREE_AGGREGATORS)
     retired = cluster.genesis.config.aggregators[0]
     name = f"{retired}-aggregator"
     cluster.kill(name)
