@@ -1,15 +1,25 @@
 PYTHON ?= python3
 VENV ?= .venv
 
-.PHONY: demo test lint install clean
+.PHONY: demo test test-quick lint install clean
 
-# Without ARGS there are 40 members, whose masked rounds do not fit in 24 GB of memory.
 demo: $(VENV)/.installed
-	$(VENV)/bin/fedvault demo $(or $(ARGS),--privacy plaintext)
+	$(VENV)/bin/fedvault demo $(ARGS)
 
 # tests/conftest.py chooses the worker count from the cores and memory.
 test: $(VENV)/.installed-dev
 	$(VENV)/bin/python -m pytest -n auto --dist worksteal $(ARGS)
+
+# The real rounds come first, because they take longest.
+QUICK_TESTS = \
+	tests/cluster/test_masked_round.py::test_members_get_the_mean_of_updates_that_the_store_has_only_masked \
+	tests/cluster/test_aggregator.py::test_round_closes_at_the_deadline_without_the_late_member \
+	tests/cluster/test_faulty_members.py::test_scaled_update_is_clipped \
+	$(addprefix tests/unit/,ledger masking shards aggregation formats governance consensus/test_simplex.py \
+		adapters/test_reader.py test_layers.py test_links.py test_pages.py test_purity.py)
+
+test-quick: $(VENV)/.installed-dev
+	$(VENV)/bin/python -m pytest -q -n 4 --dist worksteal $(QUICK_TESTS) $(ARGS)
 
 lint: $(VENV)/.installed-dev
 	$(VENV)/bin/ruff check

@@ -1,4 +1,4 @@
-"""The demo's check of memory, against its measured peaks with 24 GB (journal/2301)."""
+"""The demo's check of memory, against its measured peak of 20.1 GB on a host of 24 GB (journal/2301)."""
 
 import shutil
 from contextlib import nullcontext
@@ -25,12 +25,12 @@ def genesis(tmp_path_factory):
     ("total_bytes", "available_bytes", "worker_count", "is_accepted"),
     [
         (16e9, 16e9, 2, False),
-        (24e9, 18e9, 2, False),
-        (24e9, 20e9, 2, True),
-        (24e9, 19e9, 6, False),
+        (24e9, 19e9, 2, False),
+        (24e9, 21e9, 2, True),
+        (24e9, 20e9, 6, False),
         (24 * 2**30, 24e9, 8, True),
         (134e9, 24e9, 2, False),
-        (134e9, 27e9, 2, True),
+        (134e9, 28e9, 2, True),
     ],
 )
 def test_host_must_have_the_measured_peak(

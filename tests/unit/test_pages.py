@@ -68,3 +68,10 @@ def test_runbook_fails_if_one_of_its_commands_is_not_run(tmp_path):
         open_runbook(cluster, "Title", {"NAME": ["x", 1]}, directory=tmp_path) as runbook,
     ):
         assert runbook.run("a") == ("a", "x", "1")
+
+
+def test_quick_tests_exist():
+    selected = re.findall(r"(tests/\S+\.py)::(\w+)", (REPOSITORY / "Makefile").read_text())
+    assert selected
+    for path, name in selected:
+        assert f"def {name}(" in (REPOSITORY / path).read_text()

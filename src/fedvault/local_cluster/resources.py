@@ -54,7 +54,13 @@ def check_resources(genesis: Genesis, directory: Path, round_count: int, worker_
     disk_bytes = 1.05 * (stored_bytes + bundle_bytes + aggregator_disk) + server_count * SERVER_DISK_BYTES
     worker_memory = (worker_count + 2) * WORKER_MEMORY_PAYLOADS * length
     shard_memory = len(config.nodes) * STORAGE_MEMORY_SHARDS * length / code.data_shards
-    memory_bytes = server_count * SERVER_MEMORY_BYTES + shard_memory + worker_memory + aggregator_memory
+    # Each aggregator machine has at least one worker process.
+    memory_bytes = (
+        (server_count + machine_count) * SERVER_MEMORY_BYTES
+        + shard_memory
+        + worker_memory
+        + aggregator_memory
+    )
     for resource, required, available in (
         (f"disk in {directory}", disk_bytes, shutil.disk_usage(directory).free),
         ("memory", memory_bytes, read_available_memory()),
