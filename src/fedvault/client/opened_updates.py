@@ -1,8 +1,12 @@
 """Unmasks a certified update, for its sender or for the auditor of an approved investigation."""
 
 import asyncio
-from functools import partial
+from dataclasses import dataclass
 
+import numpy as np
+
+from fedvault.adapters.payload import Array
+from fedvault.adapters.payload_elements import PayloadElements
 from fedvault.client import results
 from fedvault.client.blob_reads import fetch_update, read_model
 from fedvault.client.ledger_reads import get_round_state
@@ -16,7 +20,23 @@ from fedvault.masking.seeds import check_seeds, derive_seeds
 from fedvault.masking.sender import open_update
 from fedvault.remote.blob_lookup import find_certified
 from fedvault.remote.inspectors import fetch_investigated_seeds
+from fedvault.runtime.spools import Spool, map_spool, open_spool
 from fedvault.runtime.tasks import set_stage, start_tasks
+
+
+@dataclass(frozen=True, slots=True)
+class _Words:
+    """The words of a masked payload, which follow `header_bytes`."""
+
+    payload: Spool
+    header_bytes: int
+
+    def __len__(self) -> int:
+        return (len(self.payload) - self.header_bytes) // 4
+
+    def __getitem__(self, indexes: slice, /) -> Array:
+        start, stop = (self.header_bytes + 4 * index for index in indexes.indices(len(self))[:2])
+        return np.frombuffer(self.payload[start:stop], "<u4")
 
 
 async def fetch_opened_update(session: Session, round_number: int, member: str) -> results.OpenedUpdate:
@@ -42,12 +62,23 @@ async def fetch_opened_update(session: Session, round_number: int, member: str) 
         seeds = await fetch_investigated_seeds(session.pool, ledger, pinned.config, statement)
     async with start_tasks(read_model(session, parent.round_number)) as (parent_read,):
         update = await fetch_update(session, round_number, member)
-        parent_elements = session.model_layout.get_elements((await parent_read).payload)
+        parent_payload = (await parent_read).payload
     set_stage("unmasking the update")
-    layout, spec = session.model_layout, session.definition.spec
-    payload = layout.create_buffer()
-    unmask = partial(open_update, parameters, SliceLayout(spec.element_count), member, seeds, update.payload)
-    await asyncio.to_thread(unmask, parent_elements, layout.get_elements(payload))
+    definition, spec, header = session.definition, session.definition.spec, session.model_layout.header
+    if len(update.payload) != definition.masked_shape.length:
+        raise InvalidInputError(f"update {update.fingerprint} lacks the length of a masked payload")
+    words = _Words(open_spool(update.payload), definition.masked_shape.header_bytes)
+    parent_elements = PayloadElements(session.model_layout, open_spool(parent_payload))
+    output = session.create_spool(definition.model_shape.length)
+
+    def write_payload() -> None:
+        output.write_bytes(0, memoryview(header))
+        offset, layout = len(header), SliceLayout(spec.element_count)
+        for values in open_update(parameters, layout, member, seeds, words, parent_elements):
+            output.write_bytes(offset, values.view(np.uint8).data)
+            offset += values.nbytes
+
+    await asyncio.to_thread(write_payload)
     return results.OpenedUpdate(
         round_number,
         member,
@@ -55,7 +86,7 @@ async def fetch_opened_update(session: Session, round_number: int, member: str) 
         update.ledger_index,
         masking.norm,
         masking.clip_factor,
-        payload,
+        map_spool(output),
         spec,
         update.task,
     )

@@ -546,7 +546,7 @@ class OpenedUpdate:
         """Write a safetensors file like a saved model's, which only its owner can read."""
         from fedvault.adapters.exports import iterate_weights_file
 
-        _save_private_file(path, iterate_weights_file(self.payload, self.spec))
+        _save_private_file(path, iterate_weights_file(open_spool(self.payload), self.spec))
 
     def to_json(self) -> dict[str, Any]:
         fields = self.round_number, self.member, self.fingerprint, self.ledger_index, self.task

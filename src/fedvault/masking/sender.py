@@ -1,7 +1,7 @@
 """A trainer's masking of its update, and the reverse. Neither holds more than a few slices of its own."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any, Protocol
 
@@ -152,18 +152,15 @@ def open_update(
     layout: SliceLayout,
     member: str,
     seeds: bytes,
-    payload: Buffer,
-    parent: NDArray[np.float32],
-    output: NDArray[np.float32],
-) -> None:
-    """Write the clipped update that entered the sum to `output`, given its masked payload and SeedList."""
-    words, masks = (
-        get_words(payload, layout.element_count),
-        negate_masks(list_masks(parameters, member, seeds)),
-    )
+    words: ElementReader,
+    parent: ElementReader,
+) -> Iterator[NDArray[np.float32]]:
+    """Yield each slice of the clipped update that entered the sum, given its masked words and SeedList."""
+    masks = negate_masks(list_masks(parameters, member, seeds))
     for index in range(layout.slice_count):
         elements = layout.locate_elements(index)
         add_masks(block := words[elements].copy(), index, masks)
         delta = block.view(np.int32) / parameters.compute_multiplier(member, 1.0)
         with np.errstate(all="ignore"):
-            output[elements] = delta + parent[elements]
+            values = (delta + parent[elements]).astype(np.float32)
+        yield values

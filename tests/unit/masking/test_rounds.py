@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.masking import MAX_ATTEMPT
-from fedvault.formats.spec import build_masked_header
 from fedvault.masking import seeds
 from fedvault.masking.sender import open_update
 from tests.support.masked_arithmetic import MaskedArithmetic, create_config
@@ -66,9 +65,11 @@ def test_model_is_the_weighted_mean_of_the_inputs(round_, updates, submissions, 
 @pytest.mark.parametrize("dtype", [np.float32, np.float16, ml_dtypes.bfloat16])
 def test_sender_opens_its_clipped_update(round_, dtype):
     update = round_.create_update(0, 0.04).astype(dtype)
-    submission, opened = round_.mask_update(LIAR, update), np.empty_like(round_.parent)
-    payload = build_masked_header(len(update)) + submission.words.tobytes()
-    open_update(round_.parameters, round_.layout, LIAR, submission.seeds, payload, round_.parent, opened)
+    submission = round_.mask_update(LIAR, update)
+    slices = open_update(
+        round_.parameters, round_.layout, LIAR, submission.seeds, submission.words, round_.parent
+    )
+    opened = np.concatenate(list(slices))
     assert submission.masking.clip_factor == pytest.approx(0.25, rel=0.07)
     expected = round_.parent + submission.masking.clip_factor * (update.astype(np.float64) - round_.parent)
     assert abs(opened - expected).max() < 3e-6
