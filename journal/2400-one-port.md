@@ -42,6 +42,9 @@ supervisor, and `cluster start` did not change. It is an orphan, so that a signa
 The front adds about 7% to a handshake, and nothing to a byte. The 170,000 sockets of a stock round are 85,000 connections, which later
 rounds reuse: 16 CPU seconds once, or 0.4 s on each of 40 hosts. Their number is unchanged.
 
+A local cluster of 40 members had 43 fronts with 247 MB of proportional memory. They used 3.8 CPU seconds until all servers were ready, and 4.4 more for
+a masked round of a 12 kB model, with a new client for each member, and four runs of `doctor`.
+
 ## What remains
 
 - A dead server's refusal takes two round trips instead of one, and a ClientHello.

@@ -23,6 +23,7 @@ servers. Whoever forwards for it is a competitor, and a member can put a host of
 - A silent connection to a gateway got a probe, like any session, which made 12 connections through the proxy. It is now closed at once.
 - On a link of 7 Mbit/s, every session alternated between two correct gateways, and an upload of 97.7 MB took 113.8. A slow gateway is now kept
   if the others were no faster. With a smaller update, the upload then took 41.1 MB, against 39.9 through the proxy alone (one run each).
+- A reset that arrived together with data left a stream open, because uvloop reports an error once. Direct connections had the same bug, and waited for a ping.
 - A gateway can forge the alert `no_application_protocol`, which was a final error.
 
 ## Measurements
@@ -42,6 +43,6 @@ Through a gateway it ran at 0.37 to 0.41 GB/s, and cost the client 2.3 to 2.6 an
 
 ## What remains
 
-- Nothing was measured with delay or loss, or with 40 members. Between the gateway and a server, a session has one TCP connection.
+- Nothing was measured with delay or loss. With 40 members on loopback, 20 of which used two gateways, a round of a 12 kB model had all 40 inputs. Between the gateway and a server, a session has one TCP connection.
 - A gateway that passes 1 MB/s is kept, although another might be faster.
 - A reset ends the sessions inside, which then repeat their handshakes.
