@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from fedvault.client.blob_reads import derive_own_content_keys
-from fedvault.client.kernel_threads import MapFunction
+from fedvault.client.kernel_threads import BACKGROUND_THREAD_COUNT, MAX_THREAD_COUNT, MapFunction
 from fedvault.client.ledger_reads import get_round_state
 from fedvault.client.masked_updates import PinnedRound, create_masker, fetch_pinned_round
 from fedvault.client.session import Session
@@ -103,7 +103,7 @@ class EncodedUpdate:
             with limit_blas_threads():
                 return masker.add_projection(statement.fingerprint, self.shards.decrypt_words, map_function)
 
-        masking = await session.kernel_threads.run_kernel(add_projection, is_parallel=True)
+        masking = await session.kernel_threads.run_kernel(add_projection, BACKGROUND_THREAD_COUNT)
         return replace(statement, protection=MaskedProtection(statement.wrapped_key, masking))
 
 
@@ -121,7 +121,7 @@ async def _encode_shards(
     shards = Shards(session, BlobCipher(consortium_id, header, content_key))
     is_parallel = update.has_large_slices or (masker is not None and not masker.has_pair_words)
     encode = partial(shards.encode_slices, read_slice)
-    slice_hashes = await session.kernel_threads.run_kernel(encode, is_parallel=is_parallel)
+    slice_hashes = await session.kernel_threads.run_kernel(encode, MAX_THREAD_COUNT if is_parallel else 1)
     blob = Blob(header, compute_shard_root(consortium_id, header, shards.table))
     return blob, combine_slice_hashes((masker or update).shape, slice_hashes), shards
 

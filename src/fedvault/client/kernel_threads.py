@@ -12,6 +12,8 @@ T = TypeVar("T")
 
 # With more threads, the kernels mostly wait for the interpreter lock.
 MAX_THREAD_COUNT = 4
+# Work beside an upload leaves cores to it, and takes less CPU time on fewer threads (journal/2320).
+BACKGROUND_THREAD_COUNT = 2
 
 MapFunction = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
 
@@ -21,15 +23,20 @@ class _CancelledKernelError(Exception):
 
 
 class KernelThreads:
-    """A pool whose threads last as long as the session, so that they keep their scratch arrays."""
+    """Pools whose threads last as long as the session, so that they keep their scratch arrays."""
 
     def __init__(self) -> None:
-        self._executor = FallbackExecutor(min(count_usable_cores(), MAX_THREAD_COUNT), "fedvault-kernel")
+        self._executors = {
+            count: FallbackExecutor(min(count_usable_cores(), count), "fedvault-kernel")
+            for count in (BACKGROUND_THREAD_COUNT, MAX_THREAD_COUNT)
+        }
 
-    def map_items(self, function: Callable[[Any], T], items: Iterable[Any]) -> Iterable[T]:
-        return self._executor.map(function, items)
+    def map_items(self, function: Callable[[Any], T], items: Iterable[Any], thread_count: int) -> Iterable[T]:
+        return (
+            map(function, items) if thread_count == 1 else self._executors[thread_count].map(function, items)
+        )
 
-    async def run_kernel(self, kernel: Callable[[MapFunction], T], *, is_parallel: bool) -> T:
+    async def run_kernel(self, kernel: Callable[[MapFunction], T], thread_count: int) -> T:
         """Call `kernel` with a `map` that starts no further item after a cancellation.
 
         Threads gain nothing if the library calls take under about 50 us, as in the coding of a small slice.
@@ -42,7 +49,7 @@ class KernelThreads:
                     raise _CancelledKernelError
                 return function(item)
 
-            return (self.map_items if is_parallel else map)(process_item, items)
+            return self.map_items(process_item, items, thread_count)
 
         try:
             return await asyncio.to_thread(kernel, map_items)
@@ -50,4 +57,5 @@ class KernelThreads:
             is_cancelled.set()
 
     def close(self) -> None:
-        self._executor.shutdown(wait=False)
+        for executor in self._executors.values():
+            executor.shutdown(wait=False)

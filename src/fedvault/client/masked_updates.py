@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING
 
+from fedvault.client.kernel_threads import MAX_THREAD_COUNT
 from fedvault.client.parents import read_parent_payload
 from fedvault.client.session import Session
 from fedvault.client.signing_keys import find_decryption_secret
@@ -73,7 +74,7 @@ async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate
     elements = PayloadElements(layout, update.payload), PayloadElements(session.model_layout, parent)
     arguments = parameters, member, secret, *elements, update.fingerprint
     create = partial(UpdateMasker, *arguments, pair_words=pair_words)
-    return await session.kernel_threads.run_kernel(create, is_parallel=update.has_large_slices)
+    return await session.kernel_threads.run_kernel(create, MAX_THREAD_COUNT if update.has_large_slices else 1)
 
 
 async def prepare_pair_masks(session: Session, head: Head) -> None:

@@ -9,6 +9,7 @@ from fedvault.adapters.payload import PayloadBytes
 from fedvault.adapters.payload_files import read_fingerprint
 from fedvault.adapters.payload_reader import PayloadReader
 from fedvault.adapters.reader import open_payload, read_saved_fingerprint
+from fedvault.client.kernel_threads import MAX_THREAD_COUNT
 from fedvault.client.results import Model
 from fedvault.client.session import Session
 from fedvault.client.updates import list_version_1_fingerprints
@@ -64,4 +65,4 @@ def copy_payload(
         yield spool[:], list(map(copy_slice, indexes))
         return
     with stage_payload(session.home, len(reader)) as spool:
-        yield spool, list(session.kernel_threads.map_items(copy_slice, indexes))
+        yield spool, list(session.kernel_threads.map_items(copy_slice, indexes, MAX_THREAD_COUNT))
