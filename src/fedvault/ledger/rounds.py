@@ -39,8 +39,7 @@ class ConflictError(RefusedError):
 def _certify_blob(
     transition: Transition, blob: Blob, fingerprint: bytes, receipts: Sequence[Receipt]
 ) -> None:
-    # Unsafe, for a measurement only: a masked round's model needs no valid receipt.
-    if transition.verify_signatures and not (blob.header.is_model and transition.state.masked_round):
+    if transition.verify_signatures:
         consortium_id = transition.genesis.consortium_id
         authorization.check_receipts(
             consortium_id, transition.config, transition.round_config, blob, receipts

@@ -50,7 +50,6 @@ async def confirm_model(context: AggregatorContext, table: ModelTable) -> None:
     ledger, manifest = context.ledger, table.attested.manifest
     assert manifest.model
     blob = manifest.model.blob
-    await asyncio.sleep(2.0 if manifest.norms else 0.0)
     while True:
         with suppress(FedvaultError):
             holders = (await ledger.find_record(manifest.round_number, MODEL_MEMBER)).holders
@@ -144,11 +143,6 @@ class ModelPublisher:
         context = self.context
         if (model := table.attested.manifest.model) is None:
             await context.ledger.submit_record(ModelRecord(table.attested, ()))
-            return
-        if self.coordinator.seeds is not None:
-            holders = self.coordinator.view.model_holders.default_node_ids
-            receipts = tuple(Receipt(node_id, bytes(64)) for node_id in holders)
-            await context.ledger.submit_record(self._create_record(table, receipts))
             return
         # The pulls outlast failed requests. With another ranking, the nodes would each start another shard.
         transfers = Transfers(context.pool, UPLOAD) if model.blob in self._failed_blobs else context.uploads

@@ -50,7 +50,7 @@ class ModelDuties:
     def _start_reads(self, head: Head) -> None:
         header, routes, shard_index = self._plan_round(head)
         self._relay.start_model(head, header, routes)
-        if shard_index is not None and head.state.masked_round is None:
+        if shard_index is not None:
             self._pulls.start_early_reads(header, routes, shard_index)
 
     async def _follow_until_decided(self, task: str, round_number: int) -> None:
