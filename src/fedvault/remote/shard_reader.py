@@ -31,8 +31,8 @@ TABLE_HEDGE_SECONDS = 0.3
 # A window is the stripes of one request to each holder. These are the most for its plaintext and a request.
 MAX_WINDOW_BYTES, MAX_REQUEST_BYTES = 12 * 2**20, 2**23
 WINDOWS_IN_FLIGHT = 4
-# A killed client loses its windows in flight, so they shrink until one takes this long, down to that size.
-RESUMABLE_WINDOW_SECONDS, MIN_RESUMABLE_WINDOW_BYTES = 1.0, 2**21
+# A killed client loses its windows in flight, so one lasts about this long. They start at their least size.
+RESUMABLE_WINDOW_SECONDS, MIN_RESUMABLE_WINDOW_BYTES = 1.0, 3 * 2**20
 
 
 def get_endpoints(config: Config, holders: Sequence[int | None]) -> tuple[Endpoint | None, ...]:
@@ -259,7 +259,11 @@ class ShardReader:
         geometry = cipher.geometry
 
         async def read_missing_stripes() -> None:
-            loop, max_count = asyncio.get_running_loop(), geometry.stripe_count
+            min_count = math.ceil(MIN_RESUMABLE_WINDOW_BYTES / geometry.plaintext_stripe_bytes)
+            loop, max_count = (
+                asyncio.get_running_loop(),
+                min_count if draft.is_resumable else geometry.stripe_count,
+            )
             while windows:
                 if len(stripes := windows.popleft()) > max_count:
                     windows.appendleft(stripes[max_count:])
@@ -272,9 +276,7 @@ class ShardReader:
                     draft.keep_slice(stripe)
                 if draft.is_resumable:
                     count = len(stripes) * RESUMABLE_WINDOW_SECONDS / max(loop.time() - start_time, 1e-3)
-                    max_count = math.ceil(
-                        max(count, MIN_RESUMABLE_WINDOW_BYTES / geometry.plaintext_stripe_bytes)
-                    )
+                    max_count = max(math.ceil(count), min_count)
 
         if not isinstance(header.size, int):
             cipher.verify_fingerprint(table.hashes, fingerprint)

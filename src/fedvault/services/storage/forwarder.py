@@ -57,7 +57,10 @@ class Forwarder:
         node, header = self._node, request.blob.header
         if (peer.role, peer.organization) != ("member", header.member):
             raise RefusedError(f"{peer.name} is not the sender of {describe_blob(header)}")
-        if not await node.follower.wait_until(lambda: self._is_open(header), STATE_WAIT_SECONDS):
+        await node.follower.wait_until(
+            lambda: node.replica.get_round_number(header.task) >= header.round_number, STATE_WAIT_SECONDS
+        )
+        if not self._is_open(header):
             raise RefusedError(f"{describe_blob(header)} is no masked update of the open round")
         geometry = Geometry(header)
         count, remainder = divmod(length, geometry.data_shards * geometry.chunk_bytes)
