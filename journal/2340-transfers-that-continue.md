@@ -36,7 +36,19 @@ A small download writes its file only after 3 s, so the main job writes none.
 These are peaks of resident memory. The node's includes a pull, a restoration and moves at 2 GB. `submit` changed between
 the two runs.
 
-RESULTS
+The target is 672 MB on 100 Mbit/s with a reset each 20 s. At half of that size and interval, through a proxy that counts
+all bytes, each in one run:
+
+| Command | Faults | Bytes, relative to the payload, the shards or the delta |
+| --- | --- | --- |
+| `submit`, 1,008 MB of shards | 8 resets, and killed halfway | 1.017 |
+| `model get`, whole | 2 resets | 1.014 |
+| `model get`, a delta of 168 MB | 1 reset, and killed halfway | 1.092 |
+| `update get` | 2 resets, and killed halfway | 1.052 |
+
+The last two were 1.196 and 1.168, at a higher load, before a download started with small windows and
+[2341](2341-duplicates-on-a-slow-link.md) got its last rule. Kills and hedges have a fixed cost, so a small payload loses
+more: before those two changes, 32 MB on 0.7 Mbit/s took 42 MB.
 
 ## Timeouts
 
@@ -50,6 +62,6 @@ advances. The tolerated liars hold under half, so they cannot prolong that.
 
 ## What is lost
 
-- A killed client loses what it has in flight: up to 48 MB of a download's first windows, and later about a second's worth.
+- A killed client loses what it has in flight: about 12 MB of a download, or a second's worth if that is more.
 - A reset between a request's last byte and its receipt repeats that body.
 - An aggregator's parts of model 0 continue after a reset, but not after a restart of the proposer.

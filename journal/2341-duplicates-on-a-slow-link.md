@@ -10,7 +10,8 @@ which a proxy or a policer hides. So a slice that waited behind the process's ow
 | A duplicate needs the current backlog's time at the peak rate | 1.26 | The backlog shrinks at the end, when the oldest slices seem late |
 | A transfer may take the time of the largest backlog beside it | 1.03 | A slow minority was replaced after 0.96 to 1.32 s instead of 0.7 s |
 | Only while the rate is at least 40% of the peak | Not run | In the simulation, 13 colluding senders cost 2.53 s instead of 2.25 s |
-| And only below 25 MB/s | See [2340](2340-transfers-that-continue.md) | 2.28 s. A healthy download takes 0.85 s over its link's time instead of 0.79 s |
+| And only below 25 MB/s | 1.20 for 168 MB with a kill | 2.28 s. A healthy download takes 0.85 s over its link's time instead of 0.79 s |
+| And twice that time, since later transfers share the link | 1.09 for the same | The same |
 
 The peak counts once three peers have delivered bytes, and as at least 100 kB/s, so liars gain a bounded time. With two
-data shards, a download's first windows have only two peers, and are still hedged. That is a fixed cost of 5 to 15 MB.
+data shards, a download's first windows have only two peers, and are still hedged. Those windows are therefore small.
