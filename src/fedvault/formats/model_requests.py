@@ -9,7 +9,7 @@ from fedvault.formats.round_ids import RoundScoped
 from fedvault.formats.statements import AttestedManifest, MemberSignature
 
 INITIAL_MODEL_PART_BYTES = 2**22
-MAX_SHARD_READ_BYTES = 2**23
+MAX_SHARD_READ_BYTES = 2**21
 
 PartIndex: TypeAlias = Annotated[int, Meta(ge=0, le=1024)]
 

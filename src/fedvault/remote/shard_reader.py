@@ -80,6 +80,7 @@ class ShardReader:
 
     fails_early, uses_spare_sources = False, True
     min_byte_rate: float = MIN_HOLDER_BYTES_PER_SECOND
+    windows_in_flight = WINDOWS_IN_FLIGHT
 
     def __init__(self, transfers: Transfers, consortium_id: bytes) -> None:
         self._transfers, self._consortium_id = transfers, consortium_id
@@ -245,7 +246,7 @@ class ShardReader:
             for window in remaining:
                 await consume(await self.read_stripes(blob_source, window))
 
-        await gather_all(read_remaining() for _ in windows[:WINDOWS_IN_FLIGHT])
+        await gather_all(read_remaining() for _ in windows[: self.windows_in_flight])
 
     async def read_payload(
         self, blob_source: BlobSource, fingerprint: bytes, draft: PayloadDraft, content_key: bytes

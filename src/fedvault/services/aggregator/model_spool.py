@@ -1,5 +1,6 @@
 """The ciphertext of the slices that an aggregator has computed, until the end of the next round."""
 
+import math
 import os
 import tempfile
 import weakref
@@ -52,16 +53,16 @@ SpooledBytes: TypeAlias = memoryview | _FileRange
 
 
 class ModelSpool:
-    """The bytes of one round. Those beyond MAX_MEMORY_BYTES go to a file in `directory`."""
+    """The bytes of one round. Those beyond `max_bytes` or MAX_MEMORY_BYTES go to a file in `directory`."""
 
-    def __init__(self, directory: Path) -> None:
-        self._directory, self._byte_count = directory, 0
+    def __init__(self, directory: Path, max_bytes: float = math.inf) -> None:
+        self._directory, self._max_bytes, self._byte_count = directory, max_bytes, 0
         self._file: _SpoolFile | None = None
 
     def store_bytes(self, data: SpooledBytes) -> SpooledBytes:
         """Return the replacement of `data`. Raise OSError if the disk fails."""
         self._byte_count += len(data)
-        if self._byte_count <= MAX_MEMORY_BYTES:
+        if self._byte_count <= min(self._max_bytes, MAX_MEMORY_BYTES):
             return data
         self._file = self._file or _SpoolFile(self._directory)
         return _FileRange(self._file, self._file.append_bytes(data[:]))

@@ -69,7 +69,7 @@ class RoundRunner:
         self._inputs = InputReader(context, self.workspace)
         # The computed slices, by decision digest and partition.
         self._results: dict[tuple[bytes, range], list[ModelSlice]] = {}
-        self._spool = ModelSpool(context.data_directory)
+        self._spool = ModelSpool(context.data_directory, self.workspace.max_memory_bytes / 4)
         self._tasks: dict[jobs.Job, asyncio.Task[None]] = {}
         self._is_changed = asyncio.Event()
         self._publisher = ModelPublisher(context, self.coordinator, progress, self._is_changed.set)

@@ -3,13 +3,14 @@
 import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from itertools import count
+from itertools import count, starmap
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
 from fedvault.coordination.view import RoundView
 from fedvault.formats.config import Endpoint
+from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator.slice_store import compute_round_memory_limit
 from fedvault.services.aggregator.worker_reads import ReadingWorkspace, WorkerState
 from fedvault.services.aggregator.workspace import Formula, MaskedFormula, ModelSlice, UpdateKey, Workspace
@@ -24,7 +25,9 @@ P = ParamSpec("P")
 # as many workers are used as have requests of about this size.
 TARGET_REQUEST_BYTES = 700_000
 # The slices of one projection are in memory together, also those from the disk.
-MAX_PROJECTED_SLICES = 16
+MAX_SLICES_PER_CALL = 10
+# What a busy worker needs besides its slices. A round's workers together need at most its memory limit again.
+WORKER_BUFFER_BYTES = 64 * 10**6
 
 _workspace_ids = count()
 
@@ -48,6 +51,8 @@ class RoundWorkers:
     """A ReadingWorkspace in each of `workers`. A slice stays with one worker until the round ends."""
 
     def __init__(self, workers: Sequence[Worker], view: RoundView) -> None:
+        self.max_memory_bytes = compute_round_memory_limit(len(view.round_config.trainers))
+        workers = workers[: self.max_memory_bytes // WORKER_BUFFER_BYTES]
         self._workers, self._id = workers, next(_workspace_ids)
         self._worker_indexes: dict[int, int] = {}
         self._connections: list[asyncio.Future[None]] = []
@@ -59,7 +64,7 @@ class RoundWorkers:
                 view.genesis.consortium_id,
                 view.definition.spec,
                 view.is_masked,
-                compute_round_memory_limit(len(view.round_config.trainers)),
+                self.max_memory_bytes,
             )
         self._assign_partitions(view)
 
@@ -135,32 +140,35 @@ class RoundWorkers:
         result: R = await self.submit_call(worker_index, method, slice_index, *arguments, **keywords)
         return result
 
+    async def _call_in_parts(
+        self,
+        method: Callable[Concatenate[Workspace, list[int], P], R],
+        indexes: Iterable[int],
+        *arguments: P.args,
+        **keywords: P.kwargs,
+    ) -> list[R]:
+        """Each worker gets one call at a time, so its connections and other calls run between them."""
+        results: list[R] = []
+
+        async def call_worker(worker_index: int, part: list[int]) -> None:
+            for start in range(0, len(part), MAX_SLICES_PER_CALL):
+                call_indexes = part[start : start + MAX_SLICES_PER_CALL]
+                results.append(
+                    await self.submit_call(worker_index, method, call_indexes, *arguments, **keywords)
+                )
+
+        await gather_all(starmap(call_worker, self.split_slices(indexes).items()))
+        return results
+
     async def update_sum(self, slices: range, changes: Mapping[UpdateKey, float]) -> None:
         """Give each update of `changes` that multiplier in the sums of `slices`. 0.0 removes it."""
-        await asyncio.gather(
-            *(
-                self.submit_call(worker_index, Workspace.update_sums, indexes, changes)
-                for worker_index, indexes in self.split_slices(slices).items()
-            )
-        )
+        await self._call_in_parts(Workspace.update_sums, slices, changes)
 
     async def project_update(
         self, indexes: Iterable[int], update: UpdateKey, challenge: bytes
     ) -> dict[int, bytes]:
         """Return the projection of each slice. A call expands the matrix once for all its slices."""
-        parts = await asyncio.gather(
-            *(
-                self.submit_call(
-                    worker_index,
-                    Workspace.project_update,
-                    part[start : start + MAX_PROJECTED_SLICES],
-                    update,
-                    challenge,
-                )
-                for worker_index, part in self.split_slices(indexes).items()
-                for start in range(0, len(part), MAX_PROJECTED_SLICES)
-            )
-        )
+        parts = await self._call_in_parts(Workspace.project_update, indexes, update, challenge)
         return {index: projection for part in parts for index, projection in part.items()}
 
     async def compute_slice(

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import math
 from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
@@ -16,7 +17,7 @@ from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Endpoint
 from fedvault.formats.spec import AdapterSpec
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.shard_reader import BlobSource
+from fedvault.remote.shard_reader import WINDOWS_IN_FLIGHT, BlobSource
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator.readers import AttemptReader, Peers, create_reader
@@ -162,6 +163,9 @@ class ReadingWorkspace(Workspace):
         reader = create_reader(self._worker.downloads, self._consortium_id, request.peers)
         reader.reads_single_stripes |= request.is_retry
         reader.busy_holders = self._busy_holders
+        if not reader.reads_single_stripes:
+            # The workers that share the link also share a read's buffers.
+            reader.windows_in_flight = math.ceil(WINDOWS_IN_FLIGHT * self._worker.downloads.limit.share)
         if request.update and not request.is_retry:
             reader.set_hedge_delay(self._hedge_delay)
         self._reads[read_id] = reader, BlobSource(request.blob, ())
