@@ -160,7 +160,10 @@ class StandbyPolicy:
         self._compare_machines(view, timers)
         if view.is_masked:
             self._observe_lags(view, timers.now)
-        is_busy = any(inputs.has_reads(item.slices) for item in view.active_partitions)
+        # A machine without an active partition has no reads from which it could tell that a burst has ended.
+        is_busy = not view.active_partitions or any(
+            inputs.has_reads(item.slices) for item in view.active_partitions
+        )
         self._idle_time = math.inf if is_busy else min(self._idle_time, timers.now)
         if view.is_final:
             self._detect_timeout(view, inputs, pending, timers)

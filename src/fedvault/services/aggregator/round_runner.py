@@ -27,7 +27,7 @@ from fedvault.masking.seeds import compute_challenge, verify_released_seeds
 from fedvault.remote.inspectors import fetch_released_seeds
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.transfers import TIMER_RESOLUTION_SECONDS
-from fedvault.runtime.tasks import ConditionWaiters, gather_all, open_task_group, wait_at_most
+from fedvault.runtime.tasks import ConditionWaiters, gather_all, open_task_group, start_tasks, wait_at_most
 from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.input_reader import InputReader
 from fedvault.services.aggregator.model_spool import ModelSpool
@@ -40,6 +40,8 @@ from fedvault.shards.errors import describe_blob
 from fedvault.shards.hashes import VerifiedTable, compute_shard_root
 
 RETRY_SECONDS = 0.5
+# Before the round's tail, nothing waits for one event, so those of this interval share a poll (journal/2362).
+EARLY_POLL_SECONDS = 0.04
 
 logger = logging.getLogger(__name__)
 
@@ -136,21 +138,28 @@ class RoundRunner:
         )
 
     async def _read_input(self, job: jobs.ReadInput) -> None:
-        # Only a failure to read the update itself may count towards its exclusion.
-        await self._parent.load_slices(job.slices, self.coordinator.view)
-        try:
-            measurement = await self._inputs.measure_input(job, self.coordinator.view)
-        except (IntegrityError, UnavailableError) as error:
-            if not job.is_retry:
-                logger.warning("cannot read %s: %s", describe_blob(job.statement.blob.header), error)
-            self.coordinator.inputs.add_read_failure(
-                job,
-                time.monotonic(),
-                self._inputs.get_wait_seconds(job),
-                self._inputs.compute_progress_seconds(job),
-            )
+        """A masked read starts before the parent is loaded, so that its partitions share their requests."""
+        view = self.coordinator.view
+        if view.is_masked:
+            self.workspace.add_slices(job.slices, view)
         else:
-            self.coordinator.inputs.add_measurement(job, measurement)
+            await self._parent.load_slices(job.slices, view)
+        async with start_tasks(self._inputs.measure_input(job, view)) as (read,):
+            # Only a failure to read the update itself may count towards its exclusion.
+            await self._parent.load_slices(job.slices, view)
+            try:
+                measurement = await read
+            except (IntegrityError, UnavailableError) as error:
+                if not job.is_retry:
+                    logger.warning("cannot read %s: %s", describe_blob(job.statement.blob.header), error)
+                self.coordinator.inputs.add_read_failure(
+                    job,
+                    time.monotonic(),
+                    self._inputs.get_wait_seconds(job),
+                    self._inputs.compute_progress_seconds(job),
+                )
+            else:
+                self.coordinator.inputs.add_measurement(job, measurement)
 
     async def _project_input(self, job: jobs.ProjectInput) -> None:
         key, masking = (job.statement.member, job.statement.fingerprint), job.statement.masking

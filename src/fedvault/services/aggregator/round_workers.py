@@ -70,8 +70,9 @@ class RoundWorkers:
 
     def add_slices(self, slices: range, view: RoundView) -> None:
         """Give `slices` workers, even if `view` is newer than their job and no longer lists them."""
-        self._assign_partitions(view)
-        self._worker_indexes = dict.fromkeys(slices, 0) | self._worker_indexes
+        if not all(index in self._worker_indexes for index in slices):
+            self._assign_partitions(view)
+            self._worker_indexes = dict.fromkeys(slices, 0) | self._worker_indexes
 
     def _assign_partitions(self, view: RoundView) -> None:
         """Assign the slices that `view` adds to this machine, and connect their workers to the nodes."""

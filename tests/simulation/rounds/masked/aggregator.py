@@ -48,6 +48,7 @@ class LocalWorker:
         )
         if ReadingWorkspace.read_slices in arguments and arguments[4].update:
             self._counters["read slices"] += len(arguments[2])
+            self._counters["reads"] += 1
         try:
             result = function(self._state, *arguments)
         except Exception as error:

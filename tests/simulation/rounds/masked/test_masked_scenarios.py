@@ -74,6 +74,12 @@ def test_first_standby_works_only_outside_a_burst_and_the_final_reports_are_shor
     assert max(simulation.final_report_sizes) < 8 * 1024
 
 
+def test_partitions_share_their_reads_while_the_parent_is_still_loading():
+    """Each of 7 machines is active in one or two of 4 partitions."""
+    counters = Simulation(Scenario(7, 4, 1, max_delay_seconds=0.01, is_burst=True), 0).run().counters
+    assert (counters["read slices"], counters["reads"]) == (7 * 3 * 4, 7 * 7)
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_standbys_project_soon_after_two_active_machines_stop_at_the_close(seed):
     restarts = (0, "TimedCloseRecord"), (1, "TimedCloseRecord")
