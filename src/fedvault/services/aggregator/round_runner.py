@@ -284,8 +284,6 @@ class RoundRunner:
         effects, previous = self.coordinator.poll(time.monotonic()), self._tasks
         for machine, report in effects.reports:
             self._context.pool.notify(machine.get_endpoint(self.coordinator.view.config), report)
-        if is_in_tail(self.coordinator.view, self.coordinator.inputs):
-            self.workspace.start_tail()
         self._tasks = {}
         for job in effects.jobs:
             task = previous.pop(job, None) or self._tasks.get(job)
@@ -303,8 +301,13 @@ class RoundRunner:
                 group.create_task(self._publisher.prepare_nodes())
                 while True:
                     self._is_changed.clear()
-                    seconds = self._poll_coordinator(group) - time.monotonic() + TIMER_RESOLUTION_SECONDS
+                    deadline = self._poll_coordinator(group)
                     self._progress.notify()
+                    if is_in_tail(self.coordinator.view, self.coordinator.inputs):
+                        self.workspace.start_tail()
+                    else:
+                        await asyncio.sleep(EARLY_POLL_SECONDS)
+                    seconds = deadline - time.monotonic() + TIMER_RESOLUTION_SECONDS
                     await wait_at_most(self._is_changed.wait(), seconds if seconds < math.inf else None)
         finally:
             self.workspace.close()
