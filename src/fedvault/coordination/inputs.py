@@ -121,6 +121,9 @@ class InputTable:
     def is_certified(self, member: str) -> bool:
         return member in self._certified
 
+    def is_announced(self, member: str) -> bool:
+        return member in self._statements and member not in self._certified
+
     def get_statement(self, member: str) -> Statement:
         return self._statements[member]
 

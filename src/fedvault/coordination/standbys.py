@@ -74,7 +74,7 @@ class StandbyPolicy:
         self._window_end_time = math.inf
         self._slow_machines: set[Machine] = set()
         self._start_times: dict[range, float] = {}
-        # Since when each machine has been behind this one.
+        # Since when each machine has lagged.
         self._lag_times: dict[Machine, float] = {}
         self._final_time = self._progress_time = self._idle_time = math.inf
         self._progress, self._progress_counts = (-1, False), dict[Machine, int]()
@@ -116,9 +116,11 @@ class StandbyPolicy:
         step, own_count = self._get_step(view), self.get_count(view.machine)
         min_lag = max(MIN_LAG_FRACTION * len(view.round_config.trainers), 2 * step + 1)
         counts = {item: self.get_count(item) for item in view.active_neighbors}
-        reference = min(own_count, _compute_reference(view, counts, view.machine))
+        reference = _compute_reference(view, counts, view.machine)
         for machine, count in counts.items():
-            if (lag := reference - count) >= min_lag:
+            if (
+                lag := (reference if machine == view.machine else min(own_count, reference)) - count
+            ) >= min_lag:
                 self._lag_times.setdefault(machine, now)
             elif lag <= step:
                 self._lag_times.pop(machine, None)
@@ -176,6 +178,10 @@ class StandbyPolicy:
         A machine that has sent no report is last in the committee. The reports are due once the inputs are
         final, or SLACK_SECONDS after the first one, or that long after this machine has been added.
         """
+        is_uploading = not view.is_final and inputs.is_announced(view.machine.organization)
+        if is_uploading and self._is_lagging(view.machine, timers):
+            # The standbys replace this machine, but nothing replaces its member's upload (journal/2360).
+            return None
         planned_rank = partition.committee.index(view.machine) - view.threshold
         has_reports = view.is_final and planned_rank < view.threshold - 1
         if view.has_begun and not has_reports:
@@ -186,7 +192,7 @@ class StandbyPolicy:
             key=lambda item: (
                 has_reports and item not in self._counts,
                 item in self._slow_machines,
-                self._is_lagging(item, timers),
+                item != view.machine and self._is_lagging(item, timers),
             ),
         )
         rank = order.index(view.machine) - view.threshold

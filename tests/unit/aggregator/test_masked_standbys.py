@@ -90,6 +90,23 @@ def test_standby_replaces_a_machine_that_lags_in_a_burst(counts, expected_ranks)
     assert list_ranks(SLACK_SECONDS) == expected_ranks
 
 
+@pytest.mark.parametrize(
+    ("announced_count", "own_count", "is_stopped"), [(4, 5, True), (4, 6, False), (0, 5, False)]
+)
+def test_lagging_machine_reads_nothing_while_its_member_uploads(announced_count, own_count, is_stopped):
+    standby = Standby(8, announced_count, measured_counts=(own_count, 0))
+    view, policy, inputs = standby.view, standby.policy, standby.inputs
+    assert view.machine.organization == "member-00"
+    for neighbor in view.neighbors:
+        policy.add_count(neighbor, 8)
+    policy.observe_progress(view, inputs, view.own_partitions, Timers(0))
+    partition = view.active_partitions[0]
+    demands = [
+        policy.create_demand(view, inputs, partition, False, Timers(now)) for now in (0, SLACK_SECONDS)
+    ]
+    assert [item is None for item in demands] == [False, is_stopped]
+
+
 def test_paused_demand_keeps_its_reads_and_starts_none():
     first, second, *_ = (item.signed.statement for item in Round().updates.values())
     inputs = InputTable(1)
