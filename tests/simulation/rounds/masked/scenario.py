@@ -19,13 +19,15 @@ TRAINER_KINDS = {
 }
 INSPECTOR_KINDS = ("down", "approving", "refusing", "false_seeds", "lost_disk", "selective")
 AGGREGATOR_KINDS = ("down", "false_projections", "wrong_sum", "huge_square_sum", "zero_square_sum", "failing")
+# The first and the last time of a submission, in seconds after the round's start.
+BURST, SPREAD = (1.0, 1.0), (1.0, 30.0)
 
 
 @dataclass(frozen=True)
 class Scenario:
     """The dicts map an index to its kind. `restarts` has (an aggregator's index, the record type before it).
 
-    With `failure`, every masked round must end with that reason. With `is_burst`, all submit at once.
+    With `failure`, every masked round must end with that reason.
     """
 
     member_count: int = 7
@@ -40,7 +42,7 @@ class Scenario:
     max_delay_seconds: float = 0.05
     report_loss_rate: float = 0.0
     failure: str | None = None
-    is_burst: bool = False
+    arrival_seconds: tuple = (0.0, 3.0)
 
 
 def generate_scenario(seed):
@@ -77,5 +79,5 @@ def generate_scenario(seed):
         max_delay_seconds=generator.choice([0.01, 0.1, 0.5]),
         report_loss_rate=generator.choice([0.0, 0.0, 0.2]),
         failure=failure,
-        is_burst=generator.random() < 1 / 3,
+        arrival_seconds=generator.choice([(0.0, 3.0), BURST, SPREAD]),
     )

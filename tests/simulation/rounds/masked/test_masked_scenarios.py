@@ -7,7 +7,9 @@ from fedvault.masking.seeds import compute_challenge
 from fedvault.services.aggregator import round_runner, workspace
 from tests.simulation.rounds.masked.scenario import (
     AGGREGATOR_KINDS,
+    BURST,
     INSPECTOR_KINDS,
+    SPREAD,
     TRAINER_KINDS,
     Scenario,
     generate_scenario,
@@ -65,9 +67,9 @@ def test_round_fails_after_the_timeout_if_seeds_are_missing(scenario):
     run_scenario(scenario)
 
 
-@pytest.mark.parametrize(("is_burst", "machine_count"), [(False, 4), (True, 3)])
-def test_first_standby_works_only_outside_a_burst_and_the_final_reports_are_short(is_burst, machine_count):
-    scenario = Scenario(16, 1, 1, max_delay_seconds=0.01, is_burst=is_burst)
+@pytest.mark.parametrize(("arrivals", "machine_count"), [(SPREAD, 4), (BURST, 3)])
+def test_first_standby_works_only_outside_a_burst_and_the_final_reports_are_short(arrivals, machine_count):
+    scenario = Scenario(16, 1, 1, max_delay_seconds=0.01, arrival_seconds=arrivals)
     counters = (simulation := Simulation(scenario, 0).run()).counters
     assert counters["read slices"] == counters["projected slices"] == machine_count * 16
     assert counters["computed slices"] == machine_count
@@ -76,7 +78,7 @@ def test_first_standby_works_only_outside_a_burst_and_the_final_reports_are_shor
 
 def test_partitions_share_their_reads_while_the_parent_is_still_loading():
     """Each of 7 machines is active in one or two of 4 partitions."""
-    counters = Simulation(Scenario(7, 4, 1, max_delay_seconds=0.01, is_burst=True), 0).run().counters
+    counters = Simulation(Scenario(7, 4, 1, max_delay_seconds=0.01, arrival_seconds=BURST), 0).run().counters
     assert (counters["read slices"], counters["reads"]) == (7 * 3 * 4, 7 * 7)
 
 

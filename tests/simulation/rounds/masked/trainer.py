@@ -89,8 +89,7 @@ class Trainer:
         )
         if self._kind == "absent":
             return
-        arrival_seconds = simulation.generator.uniform(0, MAX_ARRIVAL_SECONDS)
-        await asyncio.sleep(MAX_ARRIVAL_SECONDS if simulation.scenario.is_burst else arrival_seconds)
+        await asyncio.sleep(simulation.generator.uniform(*simulation.scenario.arrival_seconds))
         deviation = DELTA_DEVIATION * (OVERSIZE_FACTOR if self._kind == "oversized" else 1)
         delta = self._generator.standard_normal(len(parent), np.float32) * np.float32(deviation)
         masked = self._mask_delta(simulation.checker.parameters[number], parent, delta)
