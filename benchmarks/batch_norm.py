@@ -1,6 +1,7 @@
 """Held-out loss of a ResNet with BatchNorm through Flower and a masked local cluster, beside FedAvg.
 
 python -m benchmarks.batch_norm [--seeds 1 2 3] [--rounds 12] [--pixel-scale 255] [--pretrained]
+    [--initial-bound 30]
 
 Six unequal members train for an epoch a round on scikit-learn's digits, whose pixels range from 0 to
 `--pixel-scale`. Model 0 is a state dict: a small, freshly initialized ResNet, or the first stage of
@@ -146,13 +147,15 @@ def main():
     parser.add_argument("--rounds", type=int, default=12)
     parser.add_argument("--pixel-scale", type=float, default=255)
     parser.add_argument("--pretrained", action="store_true")
+    parser.add_argument("--initial-bound", type=float)
     options = parser.parse_args()
+    aggregation = {"initial_bound": options.initial_bound} if options.initial_bound else {}
     for seed in options.seeds:
         experiment = Experiment(
             *load_digit_images(options.pixel_scale), seed, options.rounds, is_pretrained=options.pretrained
         )
         with tempfile.TemporaryDirectory() as directory:
-            result = run_masked_rounds(experiment, Path(directory))
+            result = run_masked_rounds(experiment, Path(directory), **aggregation)
         print(json.dumps({"seed": seed, "fedavg": run_fedavg(experiment), "masked": result}), flush=True)
 
 

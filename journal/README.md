@@ -52,6 +52,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2380 A model delta of 8 bits](2380-a-model-delta-of-8-bits.md) | 8 bits round to nearest and cost no loss. They are a setting, because a model then differs from FedAvg by 0.6% of its change. | Holds |
 | [2400 One port for each member](2400-one-port.md) | A front hands each accepted socket to the server that its ClientHello names, and exits with its last server. | Holds |
 | [2401 Gateways](2401-gateways.md) | Sessions share four connections to a member's port, which forwards only after the target has proved its key. A late echo leaves it. | Holds |
+| [2420 Any model as one vector](2420-any-model-as-one-vector.md) | Only the reader and the writer know the kind of model. distilgpt2 ends within 0.01% of FedAvg. | Holds |
+| [2421 Scales and floors of running statistics](2421-scales-and-floors-of-running-statistics.md) | A fresh variance has the scale 2^10, and each keeps 1/16 of its parent. A liar can still spoil them. | Holds |
 
 ## Ledger
 
