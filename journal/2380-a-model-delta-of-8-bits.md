@@ -32,3 +32,4 @@ Error feedback was not tried: the committees would need the previous round's rem
 - A value whose change is below 1/254 of the largest in its row of 256 does not change. An adapter's rows are uniform, but a row of a whole model can hold a bias beside running statistics.
 
 A member that asks for the delta after the round has ended uses the width of the next round. If a proposal has changed it, that member reads the whole model once.
+[2381](2381-the-certificate-still-follows-the-shards.md) has the times on separate machines.

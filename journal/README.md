@@ -50,6 +50,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2342 Storage nodes add the parity](2342-nodes-add-the-parity.md) | Any node codes a window of a slow trainer's masked update, and only the holders verify it. | Holds |
 | [2343 A storage node's CPU time](2343-a-storage-nodes-cpu-time.md) | A cached read needs no database. The read barriers stay. | Holds |
 | [2380 A model delta of 8 bits](2380-a-model-delta-of-8-bits.md) | 8 bits round to nearest and cost no loss. They are a setting, because a model then differs from FedAvg by 0.6% of its change. | Holds |
+| [2381 The certificate still follows the shards](2381-the-certificate-still-follows-the-shards.md) | Certifying first gains the slowest member at most 0.1 s. Members hash their deltas before the attestation, and default holders are always asked. | Holds |
 | [2400 One port for each member](2400-one-port.md) | A front hands each accepted socket to the server that its ClientHello names, and exits with its last server. | Holds |
 | [2401 Gateways](2401-gateways.md) | Sessions share four connections to a member's port, which forwards only after the target has proved its key. A late echo leaves it. | Holds |
 | [2420 Any model as one vector](2420-any-model-as-one-vector.md) | Only the reader and the writer know the kind of model. distilgpt2 ends within 0.01% of FedAvg. | Holds |
