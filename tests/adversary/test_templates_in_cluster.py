@@ -22,8 +22,6 @@ from tests.support.faulty_rounds import ControlledRound
 from tests.support.faulty_servers import count_faults, start_faulty
 from tests.support.storage import set_node_states, wait_for_full_redundancy
 
-pytestmark = pytest.mark.plaintext("the templates have plaintext statements")
-
 NAME, LOST_NODE = "member-00", "member-01-storage-0"
 # PullModelShard needs the reply to GetModelTable.
 DECIDED_ROUND_LABELS = (
@@ -84,6 +82,7 @@ async def certify_update(session, generator, statement):
     await session.ledger.submit_record(UpdateRecord(signed, tuple(receipts)))
 
 
+@pytest.mark.plaintext("the template has a plaintext statement")
 def test_update_of_each_mismatched_shape_is_excluded_repaired_and_audited(cluster, checker, generator):
     client, shapes = cluster.get_client(NAME), list_mismatched_shapes(cluster.genesis)
     for shape in shapes:
