@@ -7,3 +7,40 @@ One machine cannot carry 40 members' links, so these need separate machines. The
 1. On jumbo hosts, where no masked round has run, how much of close-to-model do certifying before storing and an 8-bit delta remove?
 2. On stock hosts, what do the changes to the submission, the aggregators and the round's end gain, beside 0.3 and `all_reduce`?
 3. What does a failed leader, inspector or region cost, and what do members as inspectors cost?
+4. Does the large consortium (100 trainers with 336 MB, 60 of them on 100 Mbit/s) finish a masked round at all, and what is its longest step?
+
+## Stock hosts, by change
+
+All rows are from one set of 44 machines, in this order, with arrivals over 20 s. No first round is included.
+
+| Seconds, each round | Burst | Close-to-model | Last-submit-to-model | Aggregators' GB in a burst |
+| --- | --- | --- | --- | --- |
+| f0c11d16: early upload, standbys, even holders, one port, outlines | 13.7, 13.4, 12.2 | 2.17, 1.65, 1.74, 1.22 | 5.3, 6.4, 4.2, 5.3 | 8.3 |
+| The same, with 7 members' servers killed; paused | | 2.43; 1.79 | 7.4; 9.0 | |
+| `all_reduce` in buckets of 1 MB | 9.7, 9.5, 11.4 | | | |
+| f0c11d16, certifying before storing (unsafe) | | 2.41, 1.77, 1.95, 1.83 | 11.0, 7.3, 7.4, 8.0 | |
+| f0c11d16 with `delta_bits = 8` | | 1.49, 1.88, 1.57, 1.56 | 5.9, 5.2, 7.7, 7.0 | |
+| 53ef4817 | 13.4, 16.5, 16.7, 14.9 | | | 9.2 |
+| d7447a6b, before all of these changes | 17.5, 16.6, 17.1 | 2.49, 2.36, 2.22 | 8.8, 10.3, 7.7 | 10.9 |
+| 53ef4817 without the hedging rule for slow links (b330f579) | 15.8, 14.4, 14.0, 13.5 | | | 9.2 |
+| 53ef4817 without the standby for a lagging machine (1c94fbb5) | 15.2, 15.2, 14.4, 14.4 | | | 8.2 |
+| 53ef4817 without preferring holders that have submitted (cca5695c) | 15.6, 12.8, 13.2, 13.2 | | | 9.3 |
+| f0c11d16 again, 30 minutes after the first row | 14.3, 15.8, 14.6 | | | 8.4 |
+
+I took 53ef4817's bursts for a regression, and removed its changes one at a time. The last row shows that the shared machines had become about 10% slower instead. So
+differences below 1.5 s in a burst mean nothing here, and neither does the ratio of two rows that are far apart in time.
+
+| Mean seconds of a submission, with spread arrivals | Masking before the first byte | Shards | Reservation | Commit |
+| --- | --- | --- | --- | --- |
+| d7447a6b | 1.20 | 2.07 | 0.09 | 0.47 |
+| f0c11d16 | 0.40 | 1.87 | 0.00 | 0.46 |
+
+## Jumbo hosts, before these changes
+
+| d7447a6b; seconds, each round | Close-to-model | Burst |
+| --- | --- | --- |
+| As it is | 1.26, 1.66, 1.54, 1.53 | 9.6, 9.2 |
+| Certifying before storing (unsafe) | 1.40, 1.10, 1.15, 1.51 | |
+| That with an 8-bit delta | 1.08, 1.13, 1.29, 1.06 | |
+
+[2381](2381-the-certificate-still-follows-the-shards.md) has the decision that followed.

@@ -1,6 +1,7 @@
 # 2222. A third test of the masks' privacy
 
-A model that wrote none of the code tested running clusters with each tolerated coalition's keys, disks and traffic.
+A model that wrote none of the code tested running clusters with each tolerated coalition's keys, disks and messages, for an hour. It reproduced 15 finds. Its 72 random rounds with
+faulty inspectors, rollbacks and rotations gave no wrong model, and neither did 13 liars with 2 aggregators and an inspector among 40 members. It captured no packets.
 
 | Find | Cause | Result |
 | --- | --- | --- |
@@ -10,6 +11,8 @@ A model that wrote none of the code tested running clusters with each tolerated 
 | One inspector solved an update that changed 200 values. | The minimum counted the model's values, not the changed ones. | The client refuses fewer than 1,024 changes. Noise in the projection would have to be as large as the update, and would loosen the bound. Weight decay defeats the count. A limit on concentration would also refuse correct updates with outliers, so the manual states that case. |
 | One member recovered 85 to 95% of two `bfloat16` updates from a model. | The sum has about 15 bits a value, and each change about 4. Different weights keep them apart. | **Not fixed.** See below. |
 | Three liars in one committee certified a parent that isolates one site's update. | That is beyond the 2 tolerated aggregators. | Promise 10 now states that assumption. Refusing a disputed parent would let one lying replayer stop all training. |
+| A task created from an exported model accepted the same checkpoints again, and one liar set all running variances to 0. | Tensor scales changed the payload, and multiplied the bound. | See [2421](2421-scales-and-floors-of-running-statistics.md). |
+| The same change, applied once to a `float32` parent and once to its `bfloat16` export, entered two sums. | The adapters differ by the rounding. | Stated. Refusing equal changes from any parent would refuse steady training. |
 | The ledger's `adapter_fingerprint` confirms an exact guess. | It is an unkeyed hash. | Stated. A key would have to outlive rotations and restored homes, or the ledger's rules against a second sum would miss a repeat. |
 
 ## 16-bit updates

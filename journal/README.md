@@ -9,6 +9,34 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 - Figures apply to the commit that was measured, also in an entry that holds.
 - `baseline`, or "the baseline", in entries 04 to 06 is commit a835ea9, the first complete version. Clones do not have that tag.
 
+## The main decisions in force
+
+1. The ledger is Simplex consensus as a pure state machine, and every vote is on disk before it is sent ([10](10-replica-design.md), [11](11-vote-dissemination.md), [2220](2220-records-by-digest.md)).
+2. Each block header commits to a small state, so one validator's proof suffices. "Latest" and "not found" need a quorum ([01](01-state-in-headers.md), [640](640-asking-only-a-quorum.md)).
+3. Each ledger version has its own rules, and old blocks replay under theirs ([101](101-ledger-version-2.md), [500](500-ledger-version-3.md), [2010](2010-ledger-version-4.md)).
+4. A payload is hashed, encrypted and erasure-coded in about 80 slices ([174](174-slices.md), [25](25-shard-encoding.md)).
+5. The sender signs its shards' holders, and reserves the round before it asks for a certificate ([132](132-signed-holders.md), [2072](2072-reservation-order-and-lost-certificates.md)).
+6. A home has one outbox file for each round, and every retry sends it ([2070](2070-one-outbox-file.md)).
+7. Updates are masked by default. Inspectors hold the seeds, and check each norm without reading the update ([2000](2000-masked-rounds.md), [2300](2300-masks-are-the-default.md)).
+8. A masked update's bound comes from medians that the tolerated liars cannot set ([2003](2003-bounds-that-liars-cannot-set.md)).
+9. No adapter enters two sums, and weights that expose an update must be accepted explicitly ([2190](2190-what-colluders-and-inspectors-learn.md), [2222](2222-a-third-privacy-test.md)).
+10. The default rule clips by a bound that knows the members' sizes ([570](570-a-bound-that-knows-the-sizes.md)).
+11. The arithmetic is exact, so aggregators and auditors agree bit for bit ([40](40-segmented-arithmetic.md)).
+12. Each slice has a committee of five, of which three compute and must agree ([175](175-committees.md), [2090](2090-masked-rounds-in-the-coordinator.md)).
+13. Members download a delta, but whole models are stored, and only then certified ([2110](2110-the-model-delta.md), [2381](2381-the-certificate-still-follows-the-shards.md)).
+14. Any kind of model is one flat vector, except to the reader and the writer ([2420](2420-any-model-as-one-vector.md)).
+15. Group keys are verifiable and rotate, and a new reader needs two thirds of a task's participants ([100](100-verifiable-group-keys.md), [2030](2030-one-approvals-rule.md)).
+16. Holders repair in turns without a coordinator, and yield to rounds ([28](28-repair.md), [651](651-one-bucket-for-background-work.md)).
+17. A node deletes a shard only for a reason that stays true in every later state ([27](27-collection.md)).
+18. Evidence that the tolerated liars can forge changes nothing ([521](521-forgeable-evidence.md)).
+19. One scheduler limits transfers by the link's queue, and duplicates those that are late ([177](177-transfer-scheduler.md), [680](680-limit-by-queueing-delay.md)).
+20. Every transfer continues from its last verified piece ([2340](2340-transfers-that-continue.md)).
+21. A member has one port, which is also an untrusted gateway for trainers ([2400](2400-one-port.md), [2401](2401-gateways.md)).
+22. A bundle has a round's opening state and blocks, so anyone can replay it offline ([60](60-audit-bundle.md), [2130](2130-replay-of-masked-rounds.md)).
+23. Auditors sign each replay. A dispute marks a model, and stops no round ([270](270-continuous-audit.md)).
+24. A rollback deletes nothing, and an erasure takes a proposal ([511](511-rollbacks-that-delete-nothing.md), [271](271-erasure.md)).
+25. The integrations state a contract for optimizers, and search nothing in the user's process ([2150](2150-one-rule-for-optimizers.md)).
+
 ## Release 0.4
 
 | Entry | Decision or result | Status |
