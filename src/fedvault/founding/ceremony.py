@@ -368,10 +368,11 @@ def merge_approvals(genesis: Genesis, approvals: Sequence[Approval]) -> GenesisF
 
 
 def install_genesis(
-    genesis_file: GenesisFile, home: Home, model: PayloadBytes | None, validator_directory: Path | None
+    genesis_file: GenesisFile, home: Home, model: PayloadBytes | Path | None, validator_directory: Path | None
 ) -> bool:
     """Complete a founder's home: its genesis, an aggregator's model 0 and the validator's first vote log.
 
+    A path for `model` is another home's copy, which gets a hard link.
     The genesis comes last, so a failed call can be repeated. Return whether `validator_directory` has a log.
     """
     from fedvault.services.validator.first_log import initialize_validator
@@ -389,7 +390,10 @@ def install_genesis(
     if home.name in genesis.config.aggregators:
         if model is None:
             raise InvalidInputError(f"{home.name} runs an aggregator, so it needs model 0: pass --model")
-        write_file(home.directory / INITIAL_MODEL_FILE_NAME, iterate_parts(model))
+        if isinstance(model, Path):
+            (home.directory / INITIAL_MODEL_FILE_NAME).hardlink_to(model)
+        else:
+            write_file(home.directory / INITIAL_MODEL_FILE_NAME, iterate_parts(model))
     has_log = validator_directory is not None and initialize_validator(
         home, validator_directory, genesis.consortium_id
     )

@@ -10,7 +10,7 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.spec import AdapterSpec
 from fedvault.founding import ceremony
 from fedvault.founding.settings import ROLE_NAMES, ConsortiumSettings, MemberSettings
-from fedvault.home.directory import GENESIS_FILE_NAME, Home, write_json_file
+from fedvault.home.directory import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, write_json_file
 from fedvault.home.identity import (
     create_auditor_home,
     create_hosted_inspector,
@@ -182,11 +182,13 @@ def create_cluster(
         genesis_file = ceremony.merge_approvals(genesis, approvals)
         write_json_file(cluster.genesis_path, genesis_file)
         ceremony.install_genesis(genesis_file, Home(cluster.auditor_home), None, None)
-        processes = []
+        processes, model_path = [], None
         for member, home in zip(members, homes, strict=True):
             if member.validator or member.aggregator:
                 path = cluster.get_data_directory(f"{member.name}-validator") if member.validator else None
-                ceremony.install_genesis(genesis_file, home, model, path)
+                ceremony.install_genesis(genesis_file, home, model_path or model, path)
+                if member.name in genesis.config.aggregators:
+                    model_path = home.directory / INITIAL_MODEL_FILE_NAME
             else:
                 # An installation checks every member's wrapped secret, which would take quadratic time.
                 write_json_file(home.directory / GENESIS_FILE_NAME, genesis_file)
