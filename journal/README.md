@@ -74,7 +74,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2300 Masks are the default](2300-masks-are-the-default.md) | Settings that cannot be masked are refused, never downgraded. Tests run masked unless a marker says why not. | Holds |
 | [2301 The masked demo in 24 GB](2301-the-masked-demo-in-24-gb.md) | A node's cache and idle buffers follow its share of the host's memory. | Holds |
 | [2340 Transfers that continue](2340-transfers-that-continue.md) | The transport sends only a body's missing ranges, and large shards and downloads are kept in files, piece by piece. | Holds |
-| [2341 Duplicates on a slow link](2341-duplicates-on-a-slow-link.md) | Below 25 MB/s, a transfer is not hedged while the process's own backlog explains its time. | Holds |
+| [2341 Duplicates on a slow link](2341-duplicates-on-a-slow-link.md) | Behind a slow proxy or gateway, a transfer is not hedged while the process's own backlog explains its time. | Holds |
 | [2342 Storage nodes add the parity](2342-nodes-add-the-parity.md) | Any node codes a window of a slow trainer's masked update, and only the holders verify it. | Holds |
 | [2343 A storage node's CPU time](2343-a-storage-nodes-cpu-time.md) | A cached read needs no database. The read barriers stay. | Holds |
 | [2380 A model delta of 8 bits](2380-a-model-delta-of-8-bits.md) | 8 bits round to nearest and cost no loss. They are a setting, because a model then differs from FedAvg by 0.6% of its change. | Holds |

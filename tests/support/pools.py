@@ -13,5 +13,8 @@ class UnmeasuredPool(SimpleNamespace):
     def is_receiving_message(self, endpoint):
         return False
 
+    def has_tunnels(self):
+        return False
+
     def iterate_quiet_peers(self):
         return iter(())

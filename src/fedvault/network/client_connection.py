@@ -156,6 +156,10 @@ class ClientConnection(ControlConnection):
         return self.is_closed and (not self.has_socket or isinstance(self.close_error, ServerAbsentError))
 
     @property
+    def is_tunneled(self) -> bool:
+        return self._tunnel_time is not None
+
+    @property
     def has_bodies(self) -> bool:
         """Whether a body is being sent, or a call expects one."""
         return bool(self.sender.bodies or self.incoming_bodies)

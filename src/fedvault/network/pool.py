@@ -352,6 +352,10 @@ class ConnectionPool:
         connection = peer.connection if peer else None
         return connection.read_round_trip() if connection and connection.is_established else 0.0
 
+    def has_tunnels(self) -> bool:
+        """Return whether a session passes a proxy or a gateway."""
+        return any(peer.connection and peer.connection.is_tunneled for peer in self._peers.values())
+
     def count_received_bytes(self) -> int:
         """Return the bytes of reply bodies from the peers that the pool has an entry for."""
         return sum(peer.received_body_bytes for peer in self._peers.values())

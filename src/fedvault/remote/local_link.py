@@ -27,6 +27,9 @@ class LocalLink:
     def get_round_trip(self, peer: Endpoint) -> float:
         return self._pool.get_round_trip(peer)
 
+    def has_tunnels(self) -> bool:
+        return self._pool.has_tunnels()
+
     def count_body_bytes(self, peer: Endpoint) -> int:
         entry = self._pool.get_peer(peer)
         return entry.sent_body_bytes if self._is_outbound else entry.received_body_bytes

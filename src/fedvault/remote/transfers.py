@@ -53,7 +53,9 @@ class Transfers:
     ) -> None:
         self.pool, self._read_clock, self.health = pool, read_clock, health or PeerHealth()
         link = LocalLink(pool, read_clock, is_outbound=direction.is_outbound)
-        self._scheduler = Scheduler(link, direction.slack_seconds, self.health, traffic_class)
+        self._scheduler = Scheduler(
+            link, direction.slack_seconds, self.health, traffic_class, link.has_tunnels
+        )
         self.limit = self._scheduler.limit
         self._runs: dict[Job, _Run] = {}
         self._timer: asyncio.Handle | None = None

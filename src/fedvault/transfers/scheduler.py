@@ -137,7 +137,8 @@ class Scheduler:
 
     The caller executes the Decisions of `poll`, and calls it again after every other method.
 
-    A job's class is the later one of its own and `traffic_class`.
+    A job's class is the later one of its own and `traffic_class`. While `is_queue_hidden`, as by a proxy, the
+    queue delay does not show that the link is full.
     """
 
     def __init__(
@@ -146,7 +147,9 @@ class Scheduler:
         slack_seconds: float,
         health: PeerHealth | None = None,
         traffic_class: TrafficClass = TrafficClass.OWN,
+        is_queue_hidden: Callable[[], bool] = bool,
     ) -> None:
+        self._is_queue_hidden = is_queue_hidden
         self._link, self._slack_seconds, self._traffic_class = link, slack_seconds, traffic_class
         self.limit, self.health, self._durations = LinkLimit(), health or PeerHealth(), Durations()
         # The sequence number of each job, and the jobs that may need another transfer or have ended.
@@ -245,15 +248,13 @@ class Scheduler:
                 queue.base_bytes -= byte_count
 
     def _find_slow_link_rate(self) -> float:
-        """Return the link's rate if it is slow and seems full, and otherwise infinity."""
+        """Return the link's rate if it is slow, hides its queue and seems full, and otherwise infinity."""
         peak_rate = self.limit.peak_byte_rate
         is_known = len(self._delivering_peers) >= MIN_PEAK_PEER_COUNT
         is_full = self.limit.byte_rate >= MIN_BUSY_FRACTION * peak_rate
-        return (
-            max(peak_rate, MIN_PEAK_BYTE_RATE)
-            if is_known and is_full and peak_rate <= MAX_SLOW_BYTE_RATE
-            else math.inf
-        )
+        if is_known and is_full and peak_rate <= MAX_SLOW_BYTE_RATE and self._is_queue_hidden():
+            return max(peak_rate, MIN_PEAK_BYTE_RATE)
+        return math.inf
 
     def _list_late_transfers(self, is_link_full: bool, now: float) -> list[tuple[Job, Transfer]]:
         running = [
@@ -283,7 +284,7 @@ class Scheduler:
             stall_seconds = STALL_FACTOR * self._durations.get_past_seconds(job.byte_count)
             if silent_seconds >= min(timeout, max(MIN_STALL_SECONDS, stall_seconds) + job.wait_seconds):
                 return True
-            # A proxy or a policer hides the link's queue. No duplicate helps while that may explain the time.
+            # No duplicate helps while the process's own backlog may explain the time.
             if seconds < BACKLOG_FACTOR * transfer.backlog_bytes / peak_rate + self._slack_seconds:
                 return False
             # At its mean rate, a transfer that was spared has ended by twice the timeout. A liar's has not.

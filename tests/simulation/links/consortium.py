@@ -146,6 +146,9 @@ class Pool:
             session = self.get_peer(endpoint)
             session.open_connections(session.count_connections(byte_count))
 
+    def has_tunnels(self):
+        return False
+
     def iterate_quiet_peers(self):
         endpoints = (
             item for item in self._hosts if not (item in self._sessions and self._sessions[item].bodies)

@@ -102,7 +102,8 @@ def test_slow_minority_is_replaced_soon_after_the_others_complete(slow_count, by
 
 def test_full_link_without_a_queue_delay_causes_no_duplicate():
     """Four peers share 12.5 MB/s behind a proxy. Each sends its parts in order, and one has twice as many."""
-    scheduler, peers = Scheduler(link := Link(), 0.2), list(map(create_peer, (0, 1, 2, 3, 0)))
+    scheduler = Scheduler(link := Link(), 0.2, is_queue_hidden=lambda: True)
+    peers = list(map(create_peer, (0, 1, 2, 3, 0)))
     for index in range(80):
         sources = [Source(0, peers[index % 5]), Source(0, create_peer("spare"), cost=100)]
         scheduler.add_job(Job(1, 400_000, lambda _, sources=sources: sources))
