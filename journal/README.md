@@ -52,7 +52,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2050 An inspector expands in processes](2050-an-inspector-expands-in-processes.md) | Worker processes take the oldest update's jobs first. Threads were 8 times slower. | Holds |
 | [2051 What an inspector stores](2051-what-an-inspector-stores.md) | One append-only file for each round has its seeds, challenges and release. | Holds |
 | [2070 One outbox file](2070-one-outbox-file.md) | Every call sends the round's first adapter, and near copies are found in the home's own sketches. | Holds |
-| [2071 The steps of a submission](2071-the-steps-of-a-submission.md) | No read barrier, the home's syncs beside the network, and pair masks during training. | Revised by [2072](2072-reservation-order-and-lost-certificates.md) |
+| [2071 The steps of a submission](2071-the-steps-of-a-submission.md) | No read barrier, the home's syncs beside the network, and pair masks during training. | Revised by [2072](2072-reservation-order-and-lost-certificates.md) and [2320](2320-the-upload-starts-first.md) |
 | [2072 The home reserves first](2072-reservation-order-and-lost-certificates.md) | No validator reserves what the home has not, and a masked adapter whose certificate is missing is refused. | Holds |
 | [2090 Masked rounds in the one coordinator](2090-masked-rounds-in-the-coordinator.md) | The square sum follows the attested rows, any committee can report missing seeds, and idle workers expand masks. | Holds |
 | [2091 Standbys project on demand](2091-standbys-project-on-demand.md) | A standby projects only after a conflict or timeout, two inputs at a time. | Holds |
@@ -73,6 +73,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2222 A third test of the privacy](2222-a-third-privacy-test.md) | A recovery repeated pair seeds, and few changed values were readable. A sum of 16-bit updates can be separated. | Holds |
 | [2300 Masks are the default](2300-masks-are-the-default.md) | Settings that cannot be masked are refused, never downgraded. Tests run masked unless a marker says why not. | Holds |
 | [2301 The masked demo in 24 GB](2301-the-masked-demo-in-24-gb.md) | A node's cache and idle buffers follow its share of the host's memory. | Holds |
+| [2320 The upload starts first](2320-the-upload-starts-first.md) | The projection, the approvals and the reservation run beside a masked upload, which leaves 4 round trips and 8 syncs. | Holds |
+| [2321 An inspector on standby](2321-an-inspector-on-standby.md) | The third inspector only stores the seeds. The kernels are within 1.5 times their limit. | Holds |
+| [2322 Large submissions in files](2322-large-submissions-in-files.md) | A client submits 2 GB with about 250 MB of memory. | Holds |
 | [2340 Transfers that continue](2340-transfers-that-continue.md) | The transport sends only a body's missing ranges, and large shards and downloads are kept in files, piece by piece. | Holds |
 | [2341 Duplicates on a slow link](2341-duplicates-on-a-slow-link.md) | Behind a slow proxy or gateway, a transfer is not hedged while the process's own backlog explains its time. | Holds |
 | [2342 Storage nodes add the parity](2342-nodes-add-the-parity.md) | Any node codes a window of a slow trainer's masked update, and only the holders verify it. | Holds |
