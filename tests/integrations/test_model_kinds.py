@@ -283,3 +283,70 @@ def test_adapter_with_a_trained_batch_norm_keeps_its_integer_buffer(cluster, tmp
         {"pixel_values": torch.randn(1, 3, 16, 16)},
     )
     assert torch.equal(compute_logits(loaded, batch), compute_logits(model, batch))
+
+
+def test_fused_experts_are_read_but_refused_by_the_callback(cluster, tmp_path):
+    options = {"hidden_size": 32, "intermediate_size": 32, "num_attention_heads": 2, "num_key_value_heads": 2}
+    config = transformers.MixtralConfig(vocab_size=32, num_hidden_layers=1, num_local_experts=2, **options)
+    transformers.MixtralForCausalLM(config).save_pretrained(tmp_path / "model-0")
+    model, task = (
+        transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "model-0"),
+        Task(cluster, tmp_path / "model-0"),
+    )
+    spec, payload = create_spec(tmp_path / "model-0")
+    assert build_payload(model, spec) == payload
+    with pytest.raises(InvalidInputError, match=r"converts tensor .*experts"):
+        run_trainer(model, tmp_path, home=task.home, task=task.name, timeout=TIMEOUT)
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_resumed_trainer_continues_the_round_of_a_whole_model(
+    cluster, tmp_path, monkeypatch, caplog, is_compiled
+):
+    create_llama().save_pretrained(tmp_path / "model-0")
+
+    def create_trainer(*callbacks):
+        arguments = transformers.TrainingArguments(
+            tmp_path / "run",
+            use_cpu=True,
+            disable_tqdm=True,
+            per_device_train_batch_size=2,
+            save_steps=2,
+            remove_unused_columns=False,
+        )
+        model = torch.compile(create_llama(), backend="eager") if is_compiled else create_llama()
+        return transformers.Trainer(
+            model, arguments, train_dataset=training.create_tiny_dataset(), callbacks=list(callbacks)
+        )
+
+    def crash_and_resume(**options):
+        with pytest.raises(training.CrashError):
+            create_trainer(FedvaultCallback(**options), training.CrashCallback()).train()
+        assert create_trainer(FedvaultCallback(**options)).train(resume_from_checkpoint=True).global_step == 4
+
+    Task(cluster, tmp_path / "model-0").run_rounds(crash_and_resume, monkeypatch, round_count=1)
+    assert "has not restored" not in caplog.text
+
+
+class AdapterClient(StateDictClient):
+    def fit(self, parameters, config):
+        names = list(peft.get_peft_model_state_dict(self.model))
+        peft.set_peft_model_state_dict(
+            self.model, dict(zip(names, map(torch.tensor, parameters), strict=True))
+        )
+        super().fit(parameters, config)
+        return [values.numpy() for values in peft.get_peft_model_state_dict(self.model).values()], 1, {}
+
+
+@pytest.mark.parametrize("method", ["ia3", "prompt_tuning", "vera"])
+def test_flower_trains_other_peft_methods(cluster, tmp_path, monkeypatch, method):
+    create_llama().save_pretrained(tmp_path / "base")
+    base_model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "base")
+    (model := peft.get_peft_model(base_model, PEFT_CONFIGS[method](task_type="CAUSAL_LM"))).save_pretrained(
+        tmp_path / "model-0"
+    )
+    client = AdapterClient(
+        model, dict.fromkeys(("input_ids", "labels"), torch.arange(8)[None]), loads_arrays=False
+    )
+    train = partial(run_flower_client, client, tensor_names=list(peft.get_peft_model_state_dict(model)))
+    Task(cluster, tmp_path / "model-0", "plaintext").run_rounds(train, monkeypatch)

@@ -81,7 +81,8 @@ class TaskDefinition(Struct, Definition, frozen=True, dict=True):
         if len(encoded) > MAX_SPEC_BYTES or len(compressed) > MAX_COMPRESSED_SPEC_BYTES:
             raise InvalidInputError(
                 f"the spec of the {len(spec.tensors)} tensors has {len(encoded)} bytes, or {len(compressed)} "
-                f"compressed; expected at most {MAX_SPEC_BYTES} and {MAX_COMPRESSED_SPEC_BYTES}"
+                f"compressed; expected at most {MAX_SPEC_BYTES} and {MAX_COMPRESSED_SPEC_BYTES}. Its configs "
+                f"and constants have {len(spec.adapter_config)} characters, which includes any label names"
             )
         return cls(compressed, model_fingerprint, len(encoded))
 
