@@ -1,6 +1,6 @@
 """The peak memory and the CPU time of each aggregator in rounds of 4 members, for updates of several sizes.
 
-Memory is the proportional set size of an aggregator and its workers. A run needs about 45 times the update's
+Memory is the proportional set size of an aggregator and its workers. A run needs about 60 times the update's
 size on the disk of $TMPDIR.
 """
 

@@ -32,8 +32,8 @@ WINDOW_STEP_COUNT, GRACE_SECONDS, SLOW_FACTOR = 4, 2.0, 4
 MAX_BACKLOG_FRACTION, IDLE_SECONDS = 1 / 3, 2.0
 # The reads of this last fraction of the trainers' updates are on the round's critical path.
 TAIL_FRACTION = 1 / 8
-# A masked round's standby replaces a machine whose count is behind its own and that of the threshold by this
-# fraction of the trainers, and has not caught up after SLACK_SECONDS. That machine continues too.
+# A masked round has no slow machines. One lags if its count is behind that of the threshold by this fraction
+# of the trainers, and has not caught up after SLACK_SECONDS. It is last in its committees, but keeps reading.
 MIN_LAG_FRACTION = 1 / 4
 
 
@@ -113,14 +113,11 @@ class StandbyPolicy:
 
     def _observe_lags(self, view: RoundView, now: float) -> None:
         """A reported count is up to a step too low."""
-        step, own_count = self._get_step(view), self.get_count(view.machine)
+        step, counts = self._get_step(view), {item: self.get_count(item) for item in view.active_neighbors}
         min_lag = max(MIN_LAG_FRACTION * len(view.round_config.trainers), 2 * step + 1)
-        counts = {item: self.get_count(item) for item in view.active_neighbors}
         reference = _compute_reference(view, counts, view.machine)
         for machine, count in counts.items():
-            if (
-                lag := (reference if machine == view.machine else min(own_count, reference)) - count
-            ) >= min_lag:
+            if (lag := reference - count) >= min_lag:
                 self._lag_times.setdefault(machine, now)
             elif lag <= step:
                 self._lag_times.pop(machine, None)
@@ -159,9 +156,10 @@ class StandbyPolicy:
         """`pending` has the own partitions that lack a proof of their measurements."""
         counts = (len(inputs.get_partition(item.slices).measured) for item in view.active_partitions)
         self.add_count(view.machine, min(counts, default=0))
-        self._compare_machines(view, timers)
         if view.is_masked:
             self._observe_lags(view, timers.now)
+        else:
+            self._compare_machines(view, timers)
         # A machine without an active partition has no reads from which it could tell that a burst has ended.
         is_busy = not view.active_partitions or any(
             inputs.has_reads(item.slices) for item in view.active_partitions
@@ -178,10 +176,6 @@ class StandbyPolicy:
         A machine that has sent no report is last in the committee. The reports are due once the inputs are
         final, or SLACK_SECONDS after the first one, or that long after this machine has been added.
         """
-        is_uploading = not view.is_final and inputs.is_announced(view.machine.organization)
-        if is_uploading and self._is_lagging(view.machine, timers):
-            # The standbys replace this machine, but nothing replaces its member's upload (journal/2360).
-            return None
         planned_rank = partition.committee.index(view.machine) - view.threshold
         has_reports = view.is_final and planned_rank < view.threshold - 1
         if view.has_begun and not has_reports:
@@ -192,12 +186,16 @@ class StandbyPolicy:
             key=lambda item: (
                 has_reports and item not in self._counts,
                 item in self._slow_machines,
-                item != view.machine and self._is_lagging(item, timers),
+                self._is_lagging(item, timers),
             ),
         )
         rank = order.index(view.machine) - view.threshold
         if max(planned_rank, rank) < 0:
             return Demand(partition.slices, None)
+        if view.is_masked and planned_rank < 0:
+            # A standby replaces this machine, but nothing replaces its member's upload.
+            is_uploading = not view.is_final and inputs.is_announced(view.machine.organization)
+            return None if is_uploading else Demand(partition.slices, None)
         # A standby that replaces a machine precedes all others.
         rank = max(rank + 1, 0)
         if rank <= 1 and is_catching_up(view, inputs, partition) and is_in_tail(view, inputs):

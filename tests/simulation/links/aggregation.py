@@ -324,6 +324,7 @@ CASES = {
     "burst-earlier": _EARLIER,
     **{f"burst-earlier-{key}": {key: value} for key, value in _EARLIER.items()},
     "burst-killed": {"failure": "killed"},
+    "burst-killed-earlier": {"failure": "killed", **_EARLIER},
     "spread": {"spread_seconds": 30},
     "spread-earlier": {"spread_seconds": 30, **_EARLIER},
     "spread-killed": {"spread_seconds": 30, "failure": "killed"},

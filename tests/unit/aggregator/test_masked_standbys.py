@@ -130,3 +130,17 @@ def test_backlog_is_projected_two_inputs_at_a_time_and_the_active_partition_firs
         jobs.ProjectInput(statements[-1], (active, standby)),
         jobs.ProjectInput(statements[0], (standby,)),
     ]
+
+
+def test_machine_without_progress_keeps_reading_after_its_members_upload():
+    """A plaintext round's slow machine would stop, and wait for 5 s if its standbys are slow or down too."""
+    standby = Standby(11)
+    view, policy, inputs = standby.view, standby.policy, standby.inputs
+    for now in range(11):
+        for neighbor in view.neighbors:
+            policy.add_count(neighbor, now)
+        policy.observe_progress(view, inputs, view.own_partitions, Timers(now))
+    for partition in view.active_partitions:
+        assert policy.create_demand(view, inputs, partition, False, Timers(10)) == Demand(
+            partition.slices, None
+        )
