@@ -13,7 +13,6 @@ from fedvault.formats.aggregator_requests import (
     PartitionAttestation,
 )
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
-from fedvault.formats.config import Endpoint
 from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_ids import RoundId
@@ -89,17 +88,6 @@ class RoundView:
         """Those that are active in any partition."""
         committees = (item.committee[: self.threshold] for item in self.partitions)
         return {machine for committee in committees for machine in committee} & self.neighbors
-
-    @cached_property
-    def busy_holders(self) -> frozenset[Endpoint]:
-        """The nodes of other trainers whose updates are still due. Their uploads need those links."""
-        certified = {entry.member for entry in self.round.updates} | {self.machine.organization}
-        return frozenset(
-            node.endpoint
-            for name, member in self.config.trainers.items()
-            if name not in certified and not self.is_final
-            for node in member.storage_nodes
-        )
 
     @cached_property
     def _inputs_digest(self) -> bytes:

@@ -60,9 +60,7 @@ class Case:
     rank: object = rank_update_nodes
     hedge_delay: float = EARLY_HEDGE_DELAY_SECONDS
     backlog_fraction: float = standbys.MAX_BACKLOG_FRACTION
-    lag_fraction: float = standbys.MIN_LAG_FRACTION
     selects_sources: bool = True
-    avoids_busy_holders: bool = True
     seed: int = 0
 
 
@@ -129,10 +127,7 @@ class Aggregator:
         first = next((item.part for item in sources if hosts[item.peer] == self._host), self._host)
         is_avoided = not update.is_certified and update.sender != self._host
         sources = (item for item in sources if not (is_avoided and hosts[item.peer] == update.sender))
-        busy_hosts = self._simulation.uploading_hosts - {self._host}
-        return sorted(
-            sources, key=lambda item: (hosts[item.peer] in busy_hosts, (item.part - first) % CODE.shard_count)
-        )
+        return sorted(sources, key=lambda item: (item.part - first) % CODE.shard_count)
 
     async def _read_run(self, job, slices):
         update, size = self._simulation.updates[job.statement.member], len(slices) * CHUNK_BYTES
@@ -233,7 +228,6 @@ class Simulation:
         slow_hosts = self._generator.sample(range(MEMBER_COUNT), SLOW_COUNT)
         self.slowness = [SLOW_FACTOR if host in slow_hosts else 1 for host in range(MEMBER_COUNT)]
         self.links = Links([LINK_MBIT / item for item in self.slowness], 0.0001, case.seed)
-        self.uploading_hosts = set(range(MEMBER_COUNT) if case.avoids_busy_holders else ())
         self.updates, self.failed_hosts, self.read_bytes = {}, (), 0
         self.aggregators = [Aggregator(self, host) for host in range(MEMBER_COUNT)]
 
@@ -251,7 +245,6 @@ class Simulation:
     def _commit_update(self, update):
         self.consortium.commit(self.ledger, update.record)
         update.is_certified = True
-        self.uploading_hosts.discard(update.sender)
         if len(self.ledger.head.state.round.updates) == MEMBER_COUNT:
             self.consortium.commit(self.ledger, self.consortium.create_close(self.ledger.head, True))
             if self.case.failure:
@@ -306,19 +299,11 @@ class Simulation:
 
 
 def measure_round(case):
-    fractions = {"MAX_BACKLOG_FRACTION": case.backlog_fraction, "MIN_LAG_FRACTION": case.lag_fraction}
-    with use_hash_signatures(), mock.patch.multiple(standbys, **fractions):
+    with use_hash_signatures(), mock.patch.object(standbys, "MAX_BACKLOG_FRACTION", case.backlog_fraction):
         return run_in_virtual_time(Simulation(case).run_round())[0]
 
 
-_EARLIER = {
-    "rank": rank_nodes,
-    "hedge_delay": 0.0,
-    "backlog_fraction": 1.0,
-    "selects_sources": False,
-    "avoids_busy_holders": False,
-    "lag_fraction": 2.0,
-}
+_EARLIER = {"rank": rank_nodes, "hedge_delay": 0.0, "backlog_fraction": 1.0, "selects_sources": False}
 CASES = {
     "burst": {},
     "burst-earlier": _EARLIER,

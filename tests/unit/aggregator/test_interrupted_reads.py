@@ -223,16 +223,3 @@ async def test_reader_prefers_its_own_shard_and_avoids_that_of_a_sender_that_is_
     update.reader.set_holders(update.statement, holders, is_uploading=is_uploading)
     assert (await update.measure_update(update.create_job(False))).verdict is None
     assert {item.shard_index for item in update.requests if item.stripe_count} == expected_shards
-
-
-@run_async
-async def test_reader_avoids_the_nodes_of_members_whose_updates_are_due(monkeypatch, tmp_path):
-    update, current = StoredUpdate(monkeypatch, tmp_path), Round(missing_count=2)
-    members = update.view.config.members[:3]
-    view = current.coordinators[update.context.machine].view
-    assert view.busy_holders == {node.endpoint for node in members[1].storage_nodes}
-    update.workers.set_busy_holders(view.busy_holders)
-    holders = [member.storage_nodes[0].node_id for member in members]
-    update.reader.set_holders(update.statement, holders, is_uploading=False)
-    assert (await update.measure_update(update.create_job(False))).verdict is None
-    assert {item.shard_index for item in update.requests if item.stripe_count} == {0, 2}

@@ -45,18 +45,6 @@ class AttemptReader(ShardReader):
         super().__init__(transfers, consortium_id)
         self.request_time, self.has_table = time.monotonic(), asyncio.Event()
         self._jobs, self._wait_seconds = set[Job](), 0.0
-        self.busy_holders: frozenset[Endpoint] = frozenset()
-        # The latest result of `list_sources`, which the scheduler calls for each transfer at each update.
-        self._source_cache: tuple[object, list[Source]] = None, []
-
-    def list_sources(self, blob_source: BlobSource) -> list[Source]:
-        """Among equal sources, the `busy_holders` are last."""
-        if (key := (blob_source.holders, blob_source.first_shard, self.busy_holders)) != self._source_cache[
-            0
-        ]:
-            sources = super().list_sources(blob_source)
-            self._source_cache = key, sorted(sources, key=lambda item: item.peer in self.busy_holders)
-        return self._source_cache[1]
 
     def set_hedge_delay(self, seconds: float) -> None:
         """Make every transfer late `seconds` later than otherwise, also those that are running."""

@@ -79,7 +79,6 @@ class RoundRunner:
 
     def set_head(self, head: Head) -> None:
         self.coordinator.set_head(head)
-        self.workspace.set_busy_holders(self.coordinator.view.busy_holders)
         self._is_changed.set()
 
     def add_report(self, organization: str, report: RoundReport) -> None:

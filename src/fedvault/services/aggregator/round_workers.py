@@ -9,7 +9,6 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 from msgspec.structs import replace
 
 from fedvault.coordination.view import RoundView
-from fedvault.formats.config import Endpoint
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator.slice_store import compute_round_memory_limit
 from fedvault.services.aggregator.worker_reads import ReadingWorkspace, WorkerState
@@ -56,7 +55,7 @@ class RoundWorkers:
         self._workers, self._id = workers, next(_workspace_ids)
         self._worker_indexes: dict[int, int] = {}
         self._connections: list[asyncio.Future[None]] = []
-        self._is_in_tail, self._busy_holders = False, frozenset[Endpoint]()
+        self._is_in_tail = False
         for worker in workers:
             worker.submit_call(
                 WorkerState.open_workspace,
@@ -98,12 +97,6 @@ class RoundWorkers:
             for worker_index, slice_count in slice_counts.items()
         )
         self._worker_indexes = added | self._worker_indexes
-
-    def set_busy_holders(self, endpoints: frozenset[Endpoint]) -> None:
-        if endpoints != self._busy_holders:
-            self._busy_holders = endpoints
-            for worker_index in set(self._worker_indexes.values()):
-                self.submit_call(worker_index, ReadingWorkspace.set_busy_holders, endpoints)
 
     def start_tail(self) -> None:
         if not self._is_in_tail:

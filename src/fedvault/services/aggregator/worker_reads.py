@@ -137,12 +137,7 @@ class ReadingWorkspace(Workspace):
         super().__init__(spec, store, is_masked)
         self._worker, self._consortium_id = worker, consortium_id
         self._reads: dict[int, tuple[AttemptReader, BlobSource]] = {}
-        self._hedge_delay, self._busy_holders = EARLY_HEDGE_DELAY_SECONDS, frozenset[Endpoint]()
-
-    def set_busy_holders(self, endpoints: frozenset[Endpoint]) -> None:
-        self._busy_holders = endpoints
-        for reader, _ in self._reads.values():
-            reader.busy_holders = endpoints
+        self._hedge_delay = EARLY_HEDGE_DELAY_SECONDS
 
     def start_tail(self) -> None:
         """From now on, every read is on the round's critical path."""
@@ -162,7 +157,6 @@ class ReadingWorkspace(Workspace):
         """Request the chunks at once. They are verified and decoded only after `set_table`."""
         reader = create_reader(self._worker.downloads, self._consortium_id, request.peers)
         reader.reads_single_stripes |= request.is_retry
-        reader.busy_holders = self._busy_holders
         if not reader.reads_single_stripes:
             # The workers that share the link also share a read's buffers.
             reader.windows_in_flight = math.ceil(WINDOWS_IN_FLIGHT * self._worker.downloads.limit.share)
