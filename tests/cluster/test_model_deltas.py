@@ -218,7 +218,7 @@ def test_faulty_aggregators_cost_only_time(cluster, behavior, faulty_count):
 def spool_slices():
     model_spool.MAX_MEMORY_BYTES = 0
 
-    @wrap_method(model_spool._SpoolFile, "read_bytes")
+    @wrap_method(model_spool.SpoolFile, "read_bytes")
     def read_bytes(original, *arguments):
         record_fault()
         return original(*arguments)

@@ -5,11 +5,20 @@ from contextlib import suppress
 from pathlib import Path
 
 
-def read_open_files(directory, pid="self"):
-    """Return the concatenated contents of the files in `directory` that process `pid` has open."""
-    contents = b""
+def list_open_files(directory, pid="self"):
+    """Return a path to each file in `directory` that process `pid` has open."""
+    paths = []
     for path in list(Path(f"/proc/{pid}/fd").iterdir()):
-        with suppress(FileNotFoundError, IsADirectoryError):
+        with suppress(FileNotFoundError):
             if os.readlink(path).startswith(str(directory)):
-                contents += path.read_bytes()
+                paths.append(path)
+    return paths
+
+
+def read_open_files(directory, pid="self"):
+    """Return the concatenated contents of those files."""
+    contents = b""
+    for path in list_open_files(directory, pid):
+        with suppress(FileNotFoundError, IsADirectoryError):
+            contents += path.read_bytes()
     return contents

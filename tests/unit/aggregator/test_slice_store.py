@@ -1,6 +1,5 @@
 """The slice store beyond its memory limit."""
 
-import os
 import resource
 from contextlib import closing, contextmanager
 
@@ -9,7 +8,7 @@ import pytest
 from fedvault.local_cluster.resources import estimate_aggregator_bytes
 from fedvault.services.aggregator import slice_store, spooled_payload
 from tests.support.consortium import create_genesis
-from tests.support.open_files import read_open_files
+from tests.support.open_files import list_open_files, read_open_files
 
 SLICE_BYTES = 2**17
 SLICES = [bytes([index + 1]) * SLICE_BYTES for index in range(5)]
@@ -121,7 +120,7 @@ def test_changed_slice_keeps_its_offset_and_its_earlier_version_is_refused(tmp_p
         store.write_back(1, data)
         assert [store.get(index) for index in range(3)] == [SLICES[0], SLICES[4], SLICES[2]]
         assert len(read_open_files(tmp_path)) == len(earlier)
-        os.pwrite(store._file.fileno(), earlier, 0)
+        list_open_files(tmp_path)[0].write_bytes(earlier)
         with pytest.raises(slice_store.LostSliceError):
             store.get(1)
 

@@ -14,7 +14,7 @@ from fedvault.errors import UnavailableError
 MAX_MEMORY_BYTES = 200 * 10**6
 
 
-class _SpoolFile:
+class SpoolFile:
     """An unnamed file that is closed with its last reference. Readers verify its bytes, so it has no sync."""
 
     def __init__(self, directory: Path) -> None:
@@ -38,7 +38,7 @@ class _SpoolFile:
 
 @dataclass(frozen=True, slots=True)
 class _FileRange:
-    file: _SpoolFile
+    file: SpoolFile
     offsets: range
 
     def __len__(self) -> int:
@@ -57,14 +57,14 @@ class ModelSpool:
 
     def __init__(self, directory: Path, max_bytes: float = math.inf) -> None:
         self._directory, self._max_bytes, self._byte_count = directory, max_bytes, 0
-        self._file: _SpoolFile | None = None
+        self._file: SpoolFile | None = None
 
     def store_bytes(self, data: SpooledBytes) -> SpooledBytes:
         """Return the replacement of `data`. Raise OSError if the disk fails."""
         self._byte_count += len(data)
         if self._byte_count <= min(self._max_bytes, MAX_MEMORY_BYTES):
             return data
-        self._file = self._file or _SpoolFile(self._directory)
+        self._file = self._file or SpoolFile(self._directory)
         return _FileRange(self._file, self._file.append_bytes(data[:]))
 
     def close(self) -> None:
