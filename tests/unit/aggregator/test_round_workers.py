@@ -48,3 +48,13 @@ def test_slices_of_an_outdated_job_get_a_worker():
 
 def test_slices_at_both_ends_of_the_ring_are_two_requests():
     assert split_runs([0, 1, 74, 75, 76]) == [range(2), range(74, 77)]
+
+
+@pytest.mark.parametrize(
+    ("trainer_count", "expected_megabytes", "expected_worker_count"), [(5, 320, 5), (12, 768, 8)]
+)
+def test_memory_of_a_round_follows_its_trainers(trainer_count, expected_megabytes, expected_worker_count):
+    current, workers = Round(trainer_count), [MagicMock() for _ in range(8)]
+    RoundWorkers(workers, current.coordinators[current.committee[0]].view)
+    limits = [item.submit_call.call_args_list[0].args[-1] for item in workers if item.submit_call.called]
+    assert limits == [expected_megabytes * 10**6] * expected_worker_count

@@ -135,3 +135,10 @@ def test_spooled_payload_returns_any_range_from_a_bounded_memory(tmp_path, monke
         assert payload[offsets] == expected[offsets]
     del payload
     assert not read_open_files(tmp_path)
+
+
+def test_limit_of_a_round_applies_below_the_budget(tmp_path):
+    budget = slice_store.MemoryBudget(10 * SLICE_BYTES)
+    with closing(slice_store.SliceStore(tmp_path, budget, 2 * SLICE_BYTES)) as store:
+        put_slices(store)
+        assert len(read_open_files(tmp_path)) // SLICE_BYTES == 3
