@@ -190,11 +190,14 @@ def test_holders_below_the_minimum_rate_cannot_prevent_an_exclusion():
 
 
 @pytest.mark.parametrize(
-    ("tail_time", "min_seconds", "max_seconds"), [(0.0, 0.2, 1.0), (1.5, 1.5, 1.6), (100.0, 2.0, 3.0)]
+    ("tail_time", "limit_bytes", "min_seconds", "max_seconds"),
+    [(0.0, 10**8, 0.2, 1.0), (1.5, 10**8, 1.5, 1.6), (100.0, 10**8, 2.0, 3.0), (100.0, 10**7, 0.2, 1.0)],
 )
-def test_silent_holder_is_replaced_later_before_the_tail(
-    monkeypatch, tmp_path, tail_time, min_seconds, max_seconds
+def test_silent_holder_of_a_short_read_is_replaced_later_before_the_tail(
+    monkeypatch, tmp_path, tail_time, limit_bytes, min_seconds, max_seconds
 ):
+    """The read has 1.4 MB."""
+    monkeypatch.setattr(worker_reads, "MAX_READING_BYTES", limit_bytes)
     monkeypatch.setattr(worker_reads, "Transfers", partial(Transfers, read_clock=read_loop_time))
 
     async def measure_seconds():

@@ -11,6 +11,7 @@ from operator import methodcaller
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from fedvault.coordination.inputs import MAX_READING_BYTES
 from fedvault.errors import FedvaultError
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.blobs import Blob
@@ -33,6 +34,11 @@ MAX_UNREPORTED_OBSERVATIONS = 1024
 # Before the round's tail, nothing waits for one read of an update, and the bytes of a cancelled duplicate
 # still fill the link. So its transfers are late this much later (journal/2360).
 EARLY_HEDGE_DELAY_SECONDS = 2.0
+# A read with more than this fraction of MAX_READING_BYTES has no such delay, because later reads wait for it.
+MAX_DELAYED_READ_FRACTION = 1 / 8
+# MAX_READING_BYTES bounds the buffers of reads up to this fraction of it. A longer read's workers share
+# WINDOWS_IN_FLIGHT.
+MAX_UNSHARED_READ_FRACTION = 1 / 2
 
 
 class ReadRequest(NamedTuple):
@@ -157,10 +163,12 @@ class ReadingWorkspace(Workspace):
         """Request the chunks at once. They are verified and decoded only after `set_table`."""
         reader = create_reader(self._worker.downloads, self._consortium_id, request.peers)
         reader.reads_single_stripes |= request.is_retry
-        if not reader.reads_single_stripes:
-            # The workers that share the link also share a read's buffers.
-            reader.windows_in_flight = math.ceil(WINDOWS_IN_FLIGHT * self._worker.downloads.limit.share)
-        if request.update and not request.is_retry:
+        # The read's part of the coordinator's limit, with the equal parts of the other workers.
+        share = self._worker.downloads.limit.share
+        fraction = len(indexes) * request.cipher.geometry.plaintext_stripe_bytes / share / MAX_READING_BYTES
+        if fraction > MAX_UNSHARED_READ_FRACTION and not reader.reads_single_stripes:
+            reader.windows_in_flight = math.ceil(WINDOWS_IN_FLIGHT * share)
+        if fraction <= MAX_DELAYED_READ_FRACTION and request.update and not request.is_retry:
             reader.set_hedge_delay(self._hedge_delay)
         self._reads[read_id] = reader, BlobSource(request.blob, ())
         self.set_read_state(read_id, state)
