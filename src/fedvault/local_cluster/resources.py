@@ -10,7 +10,7 @@ from fedvault.aggregation.partitions import plan_partitions
 from fedvault.errors import UnavailableError
 from fedvault.formats.genesis import Genesis
 from fedvault.runtime.host_resources import read_available_memory
-from fedvault.services.aggregator.slice_store import compute_slice_memory_limit
+from fedvault.services.aggregator.slice_store import compute_round_memory_limit, compute_slice_memory_limit
 
 SERVER_MEMORY_BYTES = 35 * 10**6
 # In shards: a storage node's idle buffers and cache. The demo's nodes took 59 MB each (journal/213).
@@ -34,11 +34,19 @@ def estimate_aggregator_bytes(genesis: Genesis) -> tuple[float, float]:
         for _ in item.slices
     )
     shares = [count / shape.slice_count for count in slice_counts.values()]
-    round_bytes, limit = len(config.trainers) * shape.length, compute_slice_memory_limit(len(shares))
-    disk_bytes = sum(max(share * round_bytes - limit, 0) for share in shares)
+    round_bytes, round_limit = (
+        len(config.trainers) * shape.length,
+        compute_round_memory_limit(len(config.trainers)),
+    )
+    limit = min(compute_slice_memory_limit(len(shares)), round_limit)
     # A machine keeps the chunks of two rounds' models.
-    model_count = AGGREGATOR_MEMORY_MODELS + 2 * code.shard_count / code.data_shards
-    return sum(shares) * (round_bytes + model_count * genesis.model_shape.length) - disk_bytes, disk_bytes
+    model_bytes = (
+        AGGREGATOR_MEMORY_MODELS + 2 * code.shard_count / code.data_shards
+    ) * genesis.model_shape.length
+    disk_bytes = sum(
+        max(share * round_bytes - limit, 0) + max(share * model_bytes - round_limit, 0) for share in shares
+    )
+    return sum(shares) * (round_bytes + model_bytes) - disk_bytes, disk_bytes
 
 
 def check_resources(genesis: Genesis, directory: Path, round_count: int, worker_count: int) -> None:
