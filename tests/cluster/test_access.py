@@ -12,7 +12,7 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.remote.node_probes import create_challenge_hasher
 from fedvault.shards.geometry import Geometry
 from tests.cluster.access_support import get_error_code
-from tests.cluster.harness import TIMEOUT, wait_until
+from tests.cluster.harness import PRIVACIES, TIMEOUT, wait_until
 from tests.support.faulty_rounds import ControlledRound
 from tests.support.storage import call_node, load_key
 
@@ -133,10 +133,11 @@ def test_member_cannot_read_the_update_of_another(ended):
         ended.cluster.get_client(COMPETITOR).get_update(ended.number, SENDER)
 
 
-@pytest.mark.plaintext("it needs a readable update")
+@pytest.mark.parametrize("module_privacy", PRIVACIES[::-1], indirect=True, scope="module")
 def test_no_server_has_plaintext_on_disk(ended):
     cluster = ended.cluster
-    update, model = ended.auditor.get_update(ended.number, SENDER), ended.auditor.get_model(ended.number)
+    model = ended.auditor.get_model(ended.number)
+    readable = model if cluster.genesis.config.is_masked else ended.auditor.get_update(ended.number, SENDER)
     samples = [
         tensor.tobytes()[offset : offset + 16]
         for tensors in (*ended.updates.values(), model.tensors)
@@ -154,7 +155,7 @@ def test_no_server_has_plaintext_on_disk(ended):
     planted = cluster.get_data_directory(f"{SENDER}-validator") / "planted"
     try:
         assert find_plaintext() == []
-        update.save(planted)
+        planted.write_bytes(readable.payload)
         assert find_plaintext() == [planted]
     finally:
         cluster.resume(*cluster.list_names())

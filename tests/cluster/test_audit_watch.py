@@ -13,12 +13,12 @@ from fedvault.local_cluster.synthetic import generate_update
 from fedvault.monitor.change_detectors import detect_readable_exclusions
 from fedvault.monitor.observer import Observer
 from tests.cluster.governance_support import approve_proposal, execute_proposal, read_head
-from tests.cluster.harness import SMALL_MODEL, TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import PRIVACIES, SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.support import faulty_aggregators as behaviors
-from tests.support.faulty_members import CraftedUpdate
 from tests.support.faulty_rounds import ControlledRound
 from tests.support.faulty_servers import run_faulty
+from tests.support.masked_rounds import craft_valid_update
 from tests.support.storage import get_shard_root, list_shard_copies
 
 MEMBERS = [f"member-{index:02}" for index in range(5)]
@@ -106,8 +106,12 @@ def test_wrong_model_of_three_aggregators_is_disputed_before_the_next_round_ends
     assert {cluster.get_client(name).get_model().fingerprint for name in MEMBERS} == {good.fingerprint}
 
 
-@pytest.mark.parametrize("reason", ["non_finite", "corrupt_payload"])
-@pytest.mark.plaintext("it forges or reads a readable update")
+@pytest.mark.parametrize(
+    ("module_privacy", "reason"),
+    [("plaintext", "non_finite"), ("plaintext", "corrupt_payload"), ("masked", "corrupt_payload")],
+    indirect=["module_privacy"],
+    scope="module",
+)
 def test_false_exclusion_by_three_aggregators_is_disputed(cluster, reason):
     colluders = cluster.list_names("aggregator")[:3]
     with run_faulty(cluster, behaviors.exclude_valid_input, colluders, MEMBERS[-1], reason):
@@ -155,13 +159,13 @@ def test_false_exclusion_as_unreadable_is_not_confirmed_and_alerts_every_member(
     assert list_alerts(MEMBERS[0]) == []
 
 
-@pytest.mark.plaintext("it forges or reads a readable update")
+@pytest.mark.parametrize("module_privacy", PRIVACIES[::-1], indirect=True, scope="module")
 def test_true_exclusion_of_a_corrupt_payload_is_verified(cluster):
     # A later test's task starts from model 0, so its members must be able to read their updates of round 1.
     cluster.run_round()
     current = ControlledRound(cluster)
-    update = CraftedUpdate(cluster, MEMBERS[0], current.updates[MEMBERS[0]])
-    update.change_statement(protection=update.statement.wrapped_key[::-1])
+    update = craft_valid_update(current, MEMBERS[0])
+    update.set_wrapped_key(update.statement.wrapped_key[::-1])
     update.submit_record()
     current.submit_updates(MEMBERS[1:])
     current.check_model(MEMBERS[1:], {MEMBERS[0]: "corrupt_payload"})

@@ -1,6 +1,7 @@
 """Nothing that a member forges, replays or corrupts reaches the model. Each test uses one round."""
 
 import asyncio
+import dataclasses
 from contextlib import ExitStack
 
 import numpy as np
@@ -12,15 +13,17 @@ from fedvault.coordination import jobs
 from fedvault.errors import FedvaultError, IntegrityError, RefusedError
 from fedvault.formats.blobs import get_parts
 from fedvault.shards.geometry import Geometry
-from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
+from tests.cluster.harness import PRIVACIES, THREE_AGGREGATORS, TIMEOUT, wait_until, write_sliced_layout
 from tests.support.faulty_aggregators import count_finished_jobs, hold_jobs
 from tests.support.faulty_members import CraftedUpdate
 from tests.support.faulty_rounds import MANUAL_CLOSE, ControlledRound
 from tests.support.faulty_servers import count_faults, run_faulty, start_faulty
 from tests.support.faulty_storage import stall_reads
+from tests.support.masked_rounds import CraftedMaskedUpdate, craft_valid_update
 
-pytestmark = pytest.mark.plaintext(
-    "the crafted statements are plaintext; test_masked_attacks.py has the masked ones"
+# Plaintext comes first, so that its tests share one cluster with those that have the `plaintext` marker.
+with_both_privacies = pytest.mark.parametrize(
+    "module_privacy", PRIVACIES[::-1], indirect=True, scope="module"
 )
 
 SENDER, COMPETITOR = "member-00", "member-01"
@@ -31,7 +34,8 @@ SLICE_COUNT = 7
 @pytest.fixture(scope="module")
 def shared_cluster(create_module_cluster, tmp_path_factory):
     directory = tmp_path_factory.mktemp("layout")
-    cluster = create_module_cluster(layout=write_sliced_layout(directory, SLICE_COUNT), rounds=MANUAL_CLOSE)
+    layout = write_sliced_layout(directory, SLICE_COUNT)
+    cluster = create_module_cluster(layout=layout, aggregation=THREE_AGGREGATORS, rounds=MANUAL_CLOSE)
     start_faulty(cluster, hold_jobs, cluster.list_names("aggregator"), directory)
     return cluster
 
@@ -43,7 +47,7 @@ def current(shared_cluster):
 
 @pytest.fixture
 def update(current):
-    return CraftedUpdate(current.cluster, SENDER, current.updates[SENDER])
+    return craft_valid_update(current, SENDER)
 
 
 def finish_round(current, members=OTHERS, excluded=None):
@@ -78,6 +82,7 @@ def announce_until_read(update, holders):
 
 
 @pytest.mark.parametrize("forgery", [{"signer": COMPETITOR}, {"consortium_id": bytes(32)}], ids=str)
+@with_both_privacies
 def test_statement_with_another_key_or_consortium_is_refused(current, update, forgery):
     signed = update.sign_statement(**forgery)
     assert get_error_code(update.upload_shards, signed) == "unauthorized"
@@ -86,6 +91,7 @@ def test_statement_with_another_key_or_consortium_is_refused(current, update, fo
     assert current.list_evidence() == []
 
 
+@with_both_privacies
 def test_statement_from_an_earlier_round_is_refused(current, update):
     record = update.create_record()
     finish_round(current)
@@ -97,24 +103,32 @@ def test_statement_from_an_earlier_round_is_refused(current, update):
     finish_round(later)
 
 
+@with_both_privacies
 def test_certified_update_cannot_be_repeated_on_a_later_model(current):
     current.submit_updates([SENDER])
     finish_round(current, current.cluster.members)
     later = ControlledRound(current.cluster)
-    replay = CraftedUpdate(current.cluster, SENDER, current.updates[SENDER])
+    replay = craft_valid_update(later, SENDER, current.updates[SENDER])
     assert get_error_code(replay.submit_record) == "replay"
     finish_round(later)
 
 
 def swap_payload(update, competitor):
-    update.change_statement(fingerprint=competitor.statement.fingerprint)
+    if update.statement.masking:
+        # The inspectors' challenge binds the fingerprint, so the payload changes instead.
+        masked = dataclasses.replace(update.masked, payload=competitor.masked.payload)
+        other = CraftedMaskedUpdate(update.cluster, SENDER, update.head, masked)
+        update.shards, update.table, update.statement = other.shards, other.table, other.statement
+    else:
+        update.change_statement(fingerprint=competitor.statement.fingerprint)
 
 
 def copy_ciphertext(update, competitor):
     update.table = competitor.table
     update.set_shards(competitor.shards)
-    statement = competitor.statement
-    update.change_statement(fingerprint=statement.fingerprint, protection=statement.wrapped_key)
+    update.set_wrapped_key(competitor.statement.wrapped_key)
+    if not update.statement.masking:
+        update.change_statement(fingerprint=competitor.statement.fingerprint)
 
 
 def corrupt_parity(update, competitor):
@@ -122,18 +136,20 @@ def corrupt_parity(update, competitor):
 
 
 def corrupt_wrapped_key(update, competitor):
-    update.change_statement(protection=update.statement.wrapped_key[::-1])
+    update.set_wrapped_key(update.statement.wrapped_key[::-1])
 
 
 @pytest.mark.parametrize("corrupt", [swap_payload, copy_ciphertext, corrupt_parity, corrupt_wrapped_key])
+@with_both_privacies
 def test_corrupt_payload_is_excluded_and_never_returned(current, update, corrupt):
-    corrupt(update, CraftedUpdate(current.cluster, COMPETITOR, current.updates[COMPETITOR]))
+    corrupt(update, craft_valid_update(current, COMPETITOR))
     update.submit_record()
     finish_round(current, excluded={SENDER: "corrupt_payload"})
     with pytest.raises(IntegrityError):
         current.auditor.get_update(current.number, SENDER, timeout=TIMEOUT)
 
 
+@with_both_privacies
 def test_record_without_every_receipt_is_refused(current, update):
     record = update.create_record()
     for receipts in (record.receipts[:-1], (*record.receipts[:-1], record.receipts[0])):
@@ -157,6 +173,7 @@ def set_last_value(value):
     ],
     ids=["nan", "infinity", "huge", "transposed", "short"],
 )
+@pytest.mark.plaintext("a masked update has no tensors")
 def test_invalid_tensor_is_excluded(current, change_tensor, expected_reason):
     tensors = current.updates[SENDER]
     tensors[min(tensors)] = change_tensor(tensors[min(tensors)])
@@ -195,6 +212,7 @@ def create_invalid_update(current, verdicts):
         ({0: "spec_mismatch", 3: "non_finite", 6: "corrupt_payload"}, "corrupt_payload"),
     ],
 )
+@pytest.mark.plaintext("a masked update has no tensors")
 def test_invalid_slice_excludes_the_update_from_every_partition(current, verdicts, expected_reason):
     genesis = current.cluster.genesis
     for partition in plan_partitions(genesis, genesis.config):
@@ -203,6 +221,7 @@ def test_invalid_slice_excludes_the_update_from_every_partition(current, verdict
     finish_round(current, excluded={SENDER: expected_reason})
 
 
+@pytest.mark.plaintext("a masked update has no tensors")
 def test_wrong_length_precedes_a_corrupt_payload(current):
     tensors = {name: tensor[1:] for name, tensor in current.updates[SENDER].items()}
     update = CraftedUpdate(current.cluster, SENDER, tensors)
@@ -211,6 +230,7 @@ def test_wrong_length_precedes_a_corrupt_payload(current):
     finish_round(current, excluded={SENDER: "spec_mismatch"})
 
 
+@pytest.mark.plaintext("test_masked_attacks.py has the masked bounds")
 def test_scaled_update_is_clipped(current):
     current.scale_update(SENDER, 1000)
     current.submit_updates([SENDER])
@@ -218,9 +238,10 @@ def test_scaled_update_is_clipped(current):
     assert [item.clip_factor < 0.01 for item in model.manifest.inputs] == [True, False, False, False]
 
 
+@with_both_privacies
 def test_one_of_two_updates_through_two_validators_is_certified(current, update):
     current.scale_update(SENDER, -1)
-    second = CraftedUpdate(current.cluster, SENDER, current.updates[SENDER])
+    second = craft_valid_update(current, SENDER)
     calls = [
         item.submit_through(validator, item.create_record())
         for item, validator in ((update, "member-01"), (second, "member-03"))
@@ -237,6 +258,7 @@ def test_one_of_two_updates_through_two_validators_is_certified(current, update)
 
 
 @pytest.mark.parametrize("is_before_close", [True, False])
+@with_both_privacies
 def test_revocation_counts_only_before_the_close(current, is_before_close):
     current.submit_updates()
     steps = [lambda: current.cluster.get_client(SENDER).revoke_update(current.number, "test"), current.close]
@@ -245,6 +267,7 @@ def test_revocation_counts_only_before_the_close(current, is_before_close):
     current.check_model(OTHERS if is_before_close else None)
 
 
+@pytest.mark.plaintext("a masked model is computed only after the decision")
 def test_revocation_seen_together_with_the_close_is_no_evidence_against_an_aggregator(current):
     """A complete round's model is computed before the close, and must not be attested once it is outdated."""
     cluster, aggregators = current.cluster, current.cluster.list_names("aggregator")
@@ -268,11 +291,13 @@ def test_revocation_seen_together_with_the_close_is_no_evidence_against_an_aggre
     assert current.list_evidence() == [("conflicting_updates", COMPETITOR)]
 
 
+@with_both_privacies
 def test_announced_update_that_is_never_certified_is_no_input(current, update):
     announce_until_read(update, [receipt.node_id for receipt in update.upload_shards()])
     finish_round(current)
 
 
+@with_both_privacies
 def test_announced_update_is_replaced_by_the_certified_one(current, update):
     announce_until_read(update, [receipt.node_id for receipt in update.upload_shards()])
     current.scale_update(SENDER, -1)
@@ -280,6 +305,7 @@ def test_announced_update_is_replaced_by_the_certified_one(current, update):
     finish_round(current, current.cluster.members)
 
 
+@with_both_privacies
 def test_announced_holders_may_be_false(current, update):
     update.announce([10**6] * 64)
     update.submit_record()
@@ -287,6 +313,7 @@ def test_announced_holders_may_be_false(current, update):
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])
+@with_both_privacies
 def test_sender_that_announces_and_stalls_does_not_hold_up_the_round(current, update, is_resumed):
     wait_for_aggregators(current.cluster, current.number)
     update.announce([0, *[None] * (update.header.code.shard_count - 1)])
@@ -298,13 +325,14 @@ def test_sender_that_announces_and_stalls_does_not_hold_up_the_round(current, up
 
 
 @pytest.mark.parametrize("paused_count", [0, 1])
+@with_both_privacies
 def test_announced_update_whose_holders_stop_answering_does_not_hold_up_the_round(
     current, tmp_path, paused_count
 ):
     """With one of the three aggregators paused, the round needs both of the others."""
     cluster, nodes = current.cluster, current.cluster.list_names("storage")
     with run_faulty(cluster, stall_reads, nodes, SENDER, tmp_path), ExitStack() as stack:
-        update = CraftedUpdate(cluster, SENDER, current.updates[SENDER])
+        update = craft_valid_update(current, SENDER)
         wait_for_aggregators(cluster, current.number)
         fault_count = count_faults(cluster, *nodes)
         update.announce([receipt.node_id for receipt in update.upload_shards()])

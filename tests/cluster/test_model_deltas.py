@@ -1,14 +1,14 @@
 """A member that holds the parent downloads a masked round's delta, and depends on no delta."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
 from fedvault import Client
 from fedvault.client import outcomes
 from fedvault.coordination import jobs
-from fedvault.errors import RefusedError
+from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.model_requests import ReadModelDelta
 from fedvault.services.aggregator import model_spool
 from fedvault.services.aggregator.distribution import ModelServer
@@ -21,7 +21,8 @@ from tests.support.access_logs import read_events
 from tests.support.faulty_aggregators import hold_jobs, stall_call
 from tests.support.faulty_rounds import ControlledRound
 from tests.support.faulty_servers import count_faults, record_fault, run_faulty, wrap_method
-from tests.support.storage import call_endpoint
+from tests.support.faulty_storage import stall_relay
+from tests.support.storage import call_endpoint, get_endpoint
 
 READER = "member-03"
 # A delta has 16 of 32 bits, and a step for every 256 values. The slack is for a duplicate read.
@@ -308,3 +309,40 @@ def test_aggregators_replace_relays_that_corrupt_the_delta(relay_cluster):
     ):
         result.result()
     assert list_request_kinds(cluster, number) == {"read_model_delta"}
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "stall"])
+def test_delta_arrives_despite_a_failed_relay(relay_cluster, fault):
+    cluster, relay = relay_cluster, "member-01-storage-0"
+    with ExitStack() as stack:
+        if fault == "stall":
+            stack.enter_context(run_faulty(cluster, stall_relay, [relay]))
+        else:
+            getattr(cluster, fault)(relay)
+            stack.callback(cluster.restart, relay)
+        with wait_during_round(cluster) as (number, result):
+            result.result()
+    assert list_request_kinds(cluster, number) == {"read_model_delta"}
+
+
+def test_delta_is_served_only_after_the_decision_and_only_to_readers_and_relays(relay_cluster):
+    cluster, current = relay_cluster, ControlledRound(relay_cluster)
+    body = memoryview(bytearray(count_encrypted_delta_bytes(cluster.genesis.model_shape, 0, 16)))
+    aggregator = cluster.genesis.config.active_aggregators["member-00"].endpoint
+    relay = get_endpoint(cluster, "member-01-storage-0")
+
+    def read_error_code(endpoint, key_name, timeout=TIMEOUT):
+        request = ReadModelDelta(current.number, 0)
+        try:
+            call_endpoint(cluster, (READER, key_name), request, object, endpoint, timeout, into=body)
+        except FedvaultError as error:
+            return error.code
+
+    current.submit_updates(cluster.members[1:])
+    assert all(read_error_code(endpoint, "client", timeout=0.5) for endpoint in (aggregator, relay))
+    current.submit_updates(cluster.members[:1])
+    current.check_model()
+    for endpoint, expected in ((aggregator, {"client", "storage-0"}), (relay, {"client"})):
+        for key_name in ("client", "admin", "validator", "storage-0", "aggregator"):
+            assert (read_error_code(endpoint, key_name) == "unauthorized") == (key_name not in expected)
+    assert read_error_code(aggregator, "client") is None

@@ -26,7 +26,8 @@ from fedvault.home.sketch_log import MIN_RECENT_COUNT, SketchEntry, SketchLog
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT, copy_home, run_cluster, write_small_layout
+from tests.cluster.harness import PRIVACIES, TIMEOUT, copy_home, run_cluster, write_small_layout
+from tests.support.faulty_rounds import ControlledRound
 from tests.support.interrupted_submissions import (
     CrashError,
     create_near_copy,
@@ -35,6 +36,8 @@ from tests.support.interrupted_submissions import (
     submit_until_uploaded,
 )
 from tests.support.loop_volumes import LoopVolume, use_private_mounts
+from tests.support.masked_rounds import craft_valid_update
+from tests.support.saved_updates import assert_update_is_saved
 
 MEMBER = "member-00"
 KILLED_SUBMIT_SCRIPT = """
@@ -91,6 +94,7 @@ def test_damaged_outbox_file_is_replaced_and_never_sent(cluster):
     path.write_bytes(data[:-4] + bytes(4))
     certificate = client.submit_update(second, 1, timeout=TIMEOUT)
     assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, second))
+    assert_update_is_saved(cluster, 1, MEMBER, second)
 
 
 def test_pending_update_that_is_refused_yields_the_round(cluster):
@@ -120,6 +124,7 @@ def test_refusal_removes_only_the_refused_update_from_the_outbox(cluster):
         client.submit_update(first, 1, timeout=TIMEOUT)
     certificate = client.submit_update(second, 1, timeout=TIMEOUT)
     assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, second))
+    assert_update_is_saved(cluster, 1, MEMBER, second)
 
 
 def test_simultaneous_calls_with_different_adapters_save_one_of_them(cluster):
@@ -138,9 +143,13 @@ def test_simultaneous_calls_with_different_adapters_save_one_of_them(cluster):
     assert cluster.get_client().list_evidence() == []
 
 
+@pytest.mark.parametrize("privacy", PRIVACIES)
 @use_private_mounts
-def test_power_loss_after_the_signature_loses_no_record_of_the_update(tmp_path):
-    with run_cluster(tmp_path / "cluster") as cluster, LoopVolume(tmp_path / "home.img") as volume:
+def test_power_loss_after_the_signature_loses_no_record_of_the_update(tmp_path, privacy):
+    with (
+        run_cluster(tmp_path / "cluster", aggregation={"privacy": privacy}) as cluster,
+        LoopVolume(tmp_path / "home.img") as volume,
+    ):
         home = copy_home(cluster.get_home(MEMBER), volume.directory / "home")
         volume.sync_files()
         parent, update = cluster.get_client().get_model(), cluster.create_update(MEMBER, 1)
@@ -361,11 +370,11 @@ def test_reserved_update_stays_in_the_outbox_after_a_disk_fault(create_cluster, 
     assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, update))
 
 
-@pytest.mark.plaintext("the test signs an unmasked fingerprint")
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_call_that_loses_the_homes_reservation_does_not_block_the_winner(cluster):
     client = cluster.get_client(MEMBER)
     loser, winner = (cluster.create_update(MEMBER, seed) for seed in (1, 2))
-    fingerprint = compute_fingerprint(get_payload(cluster, winner))
+    fingerprint = craft_valid_update(ControlledRound(cluster), MEMBER, winner).statement.fingerprint
 
     def reserve_for_winner_first(home, round_id, *arguments):
         # The delay lets a concurrent request reach the validators.

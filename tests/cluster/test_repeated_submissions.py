@@ -21,6 +21,7 @@ from tests.support.interrupted_submissions import (
     submit_until_reserved,
     submit_until_uploaded,
 )
+from tests.support.saved_updates import assert_update_is_saved
 from tests.support.storage import (
     list_shard_files,
 )
@@ -60,7 +61,7 @@ def test_outage_uses_up_no_quota_and_its_first_update_is_saved_afterwards(cluste
     cluster.start(*stopped)
     assert max(count_uncertified_shards(cluster).values()) == 1
     assert "now saved" in str(get_refusal(cluster, updates[-1], 1))
-    assert cluster.read_adapter_fingerprint(1, MEMBER) == cluster.compute_adapter_fingerprint(updates[0])
+    assert_update_is_saved(cluster, 1, MEMBER, updates[0])
     assert cluster.get_client().list_evidence() == []
 
 
@@ -70,9 +71,7 @@ def test_crashes_during_the_uploads_of_many_adapters_do_not_lock_the_member_out(
     for update in updates[:-1]:
         submit_until_uploaded(client, update, 1)
     assert get_refusal(cluster, updates[-1], 1).code == "conflict"
-    assert cluster.read_adapter_fingerprint(1, MEMBER, client) == cluster.compute_adapter_fingerprint(
-        updates[0]
-    )
+    assert_update_is_saved(cluster, 1, MEMBER, updates[0], client)
     assert list_outbox_files(cluster.get_home(MEMBER)) == []
 
 
@@ -111,7 +110,7 @@ def test_next_call_completes_the_update_of_a_crashed_one(cluster, event):
         cluster.start()
     refusal = get_refusal(cluster, retrained, 1)
     assert refusal.code == "conflict" and "now saved" in str(refusal)
-    assert cluster.read_adapter_fingerprint(1, MEMBER) == cluster.compute_adapter_fingerprint(lost)
+    assert_update_is_saved(cluster, 1, MEMBER, lost)
     assert cluster.get_client().list_evidence() == []
 
 
@@ -133,7 +132,7 @@ def test_home_signs_no_second_request_after_the_loss_of_the_shards_and_the_reser
     certificate = cluster.get_client(MEMBER).submit_update(first, 1, timeout=TIMEOUT)
     assert refusal.code == "conflict" and certificate.fingerprint in str(refusal)
     assert certificate.fingerprint == cluster.get_client().get_update(1, MEMBER).fingerprint
-    assert cluster.read_adapter_fingerprint(1, MEMBER) == cluster.compute_adapter_fingerprint(first)
+    assert_update_is_saved(cluster, 1, MEMBER, first)
 
 
 def test_copy_of_a_home_with_a_stale_head_gets_no_certificate_of_a_revoked_update(cluster):

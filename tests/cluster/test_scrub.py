@@ -122,10 +122,11 @@ def test_node_is_recovering_until_a_quorum_answers(store):
     wait_until(lambda: store.get_status(NODE).state == "ready")
 
 
-@pytest.mark.plaintext("the last round may have fewer than 3 inputs")
-def test_full_store_refuses_updates_but_finishes_rounds_and_repairs(create_cluster):
+@pytest.mark.parametrize(("privacy", "min_updates"), [("masked", 3), ("plaintext", 1)])
+def test_full_store_refuses_updates_but_finishes_rounds_and_repairs(create_cluster, min_updates):
     cluster = create_cluster(
-        storage={"node_capacity_bytes": 400_000}, rounds={"min_updates": 1, "deadline_seconds": 3600}
+        storage={"node_capacity_bytes": 400_000},
+        rounds={"min_updates": min_updates, "deadline_seconds": 3600},
     )
     completed_rounds = []
     with pytest.raises(UnavailableError) as caught:
@@ -136,7 +137,7 @@ def test_full_store_refuses_updates_but_finishes_rounds_and_repairs(create_clust
             cluster.get_client().wait_for_model(round_number, timeout=TIMEOUT)
             completed_rounds.append(round_number)
     assert caught.value.code == "no_capacity"
-    if cluster.get_client().get_round(round_number).updates:
+    if len(cluster.get_client().get_round(round_number).updates) >= min_updates:
         ControlledRound(cluster).close()
         cluster.get_client().wait_for_model(round_number, timeout=TIMEOUT)
     assert any(node.is_full for node in get_storage_status(cluster).nodes)

@@ -21,6 +21,7 @@ from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.deferred_timeouts import defer_timeouts_to_stage
 from tests.support.faulty_servers import count_faults, record_fault, run_faulty, wrap_method
 from tests.support.interrupted_submissions import CrashError
+from tests.support.saved_updates import assert_update_is_saved
 from tests.support.storage import (
     call_endpoint,
     get_gauge,
@@ -59,9 +60,7 @@ def replace_disks_before_commit(cluster, error=None):
 
 
 def assert_readable(cluster, update):
-    assert cluster.read_adapter_fingerprint(1, MEMBER, timeout=30) == cluster.compute_adapter_fingerprint(
-        update
-    )
+    assert_update_is_saved(cluster, 1, MEMBER, update, timeout=30)
 
 
 def test_ledger_refuses_receipts_from_before_the_restore_of_their_disks(cluster):

@@ -15,7 +15,7 @@ from fedvault.formats.storage_requests import ChallengeShard, StoreRepairedShard
 from fedvault.ledger.authorization import check_receipt
 from fedvault.runtime.loop import DURABILITY_EXIT_STATUS
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
-from tests.cluster.harness import TIMEOUT, run_cli, wait_until
+from tests.cluster.harness import PRIVACIES, TIMEOUT, run_cli, wait_until
 from tests.support.crafted_blobs import (
     NODE,
     SENDER,
@@ -33,7 +33,7 @@ from tests.support.storage import (
 )
 
 
-@pytest.mark.plaintext("the crafted blobs have plaintext statements")
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_invalid_uploads_get_no_receipt_and_leave_no_file(cluster):
     update = EncodedBlob(cluster)
     shard = bytes(update.shards[0])
@@ -65,7 +65,7 @@ def test_invalid_uploads_get_no_receipt_and_leave_no_file(cluster):
     assert get_error_code(update.store, MAX_UNCERTIFIED_SHARDS_PER_MEMBER) == "no_capacity"
 
 
-@pytest.mark.plaintext("the crafted blobs have plaintext statements")
+@pytest.mark.plaintext("every participant may read a masked update")
 def test_only_readers_get_an_update(cluster):
     update = EncodedBlob(cluster)
     update.store()
@@ -90,7 +90,7 @@ def test_only_readers_get_an_update(cluster):
         cluster.restart(NODE)
 
 
-@pytest.mark.plaintext("the crafted blobs have plaintext statements")
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_abandoned_uploads_are_collected_and_are_no_evidence(create_cluster):
     cluster = create_cluster(rounds={"deadline_seconds": 1})
     for seed in range(2):
@@ -103,7 +103,7 @@ def test_abandoned_uploads_are_collected_and_are_no_evidence(create_cluster):
     assert cluster.get_client().list_evidence() == []
 
 
-@pytest.mark.plaintext("the crafted blobs have plaintext statements")
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_inconsistent_blob_is_reported_and_never_rebuilt(cluster):
     update = EncodedBlob(cluster, is_consistent=False)
     receipts = update.store_all()
@@ -119,7 +119,7 @@ def test_inconsistent_blob_is_reported_and_never_rebuilt(cluster):
     assert sum(len(list_round_files(cluster, name)) for name in cluster.list_names("storage")) == 5
 
 
-@pytest.mark.plaintext("the crafted blobs have plaintext statements")
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_shard_of_an_inconsistent_blob_is_no_evidence_against_its_holder(create_cluster):
     cluster = create_cluster(storage={"lost_after_seconds": 1})
     update = EncodedBlob(cluster, is_consistent=False)
@@ -167,7 +167,7 @@ run_event_loop(run_storage_node(ServiceOptions(Home(Path(home)), "storage-0", Pa
 
 
 @pytest.mark.parametrize(("function_name", "error_name"), [("fsync", "EIO"), ("write", "ENOSPC")])
-@pytest.mark.plaintext("the crafted blobs have plaintext statements")
+@pytest.mark.parametrize("privacy", PRIVACIES)
 def test_failed_write_gives_no_receipt(cluster, function_name, error_name):
     cluster.kill(NODE)
     directory, update = cluster.get_data_directory(NODE), EncodedBlob(cluster)

@@ -8,21 +8,25 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.encoding import Tag
 from fedvault.formats.requests import ReadShard, StoreShard
-from fedvault.formats.round_records import UpdateRecord
+from fedvault.formats.round_records import MaskedUpdateRecord, UpdateRecord
 from fedvault.formats.statements import (
     AttestedManifest,
     Manifest,
+    MaskedProtection,
     MemberSignature,
     Statement,
     StoredModel,
     sign_statement,
 )
 from fedvault.ledger.placement import select_nodes
+from fedvault.remote.inspectors import collect_approvals
 from fedvault.shards.fingerprints import compute_fingerprint
 from fedvault.shards.hashes import compute_shard_root
 from tests.cluster.harness import TIMEOUT
 from tests.support import storage
 from tests.support.encoded_blobs import encode_blob
+from tests.support.faulty_rounds import ControlledRound
+from tests.support.masked_rounds import craft_valid_update
 from tests.support.storage import (
     list_shard_files,
     load_key,
@@ -33,14 +37,18 @@ SENDER = "member-00"
 
 
 class EncodedBlob:
-    """Random bytes as SENDER's update, or as the model, of round 1."""
+    """Random bytes as SENDER's update, or as the model, of round 1. A masked update has valid words."""
 
     def __init__(self, cluster, member=SENDER, seed=0, round_number=1, is_consistent=True):
         self.cluster, genesis = cluster, cluster.genesis
         self.consortium_id = genesis.consortium_id
-        shape = genesis.update_shape if member else genesis.model_shape
-        header = BlobHeader(round_number, member, shape, genesis.config.storage.code)
+        shape, self.masked = genesis.update_shape if member else genesis.model_shape, None
         payload = blake3(bytes([seed])).digest(shape.length)
+        if member and genesis.config.is_masked:
+            tensors = cluster.create_update(member, seed + 1)
+            self.masked = craft_valid_update(ControlledRound(cluster), member, tensors).masked
+            shape, payload = genesis.masked_shape, self.masked.payload
+        header = BlobHeader(round_number, member, shape, genesis.config.storage.code)
         _, self.table, self.shards = encode_blob(self.consortium_id, header, payload)
         if not is_consistent:
             self.shards[0][0] ^= 1
@@ -50,14 +58,22 @@ class EncodedBlob:
 
     def sign_statement(self, signer=SENDER, holders=None):
         genesis = self.cluster.genesis
+        protection = MaskedProtection(bytes(80), self.masked.masking) if self.masked else bytes(80)
         statement = Statement(
-            self.blob, self.fingerprint, genesis.model_fingerprint, genesis.spec_digest, 0, bytes(80)
+            self.blob, self.fingerprint, genesis.model_fingerprint, genesis.spec_digest, 0, protection
         )
         key = load_key(self.cluster, signer, "submit")
         return sign_statement(key, self.consortium_id, statement, holders)
 
     def create_record(self, receipts):
-        return UpdateRecord(self.sign_statement(holders=list_holders(receipts)), receipts)
+        signed, client = self.sign_statement(holders=list_holders(receipts)), self.cluster.get_client(SENDER)
+        if not self.masked:
+            return UpdateRecord(signed, receipts)
+        arguments = self.cluster.genesis.config, self.sign_statement(), self.masked.seeds
+        approvals = client.run(
+            collect_approvals(client.session.pool, client.session.ledger, *arguments), TIMEOUT
+        )
+        return MaskedUpdateRecord(signed, receipts, approvals)
 
     def attest(self, count, inputs=()):
         config, model = self.cluster.genesis.config, StoredModel(self.fingerprint, self.blob, 0)

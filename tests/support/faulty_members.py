@@ -9,7 +9,7 @@ from fedvault.formats import requests
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.blocks import RecordProof
 from fedvault.formats.round_records import UpdateRecord
-from fedvault.formats.statements import Statement, sign_statement
+from fedvault.formats.statements import MaskedProtection, Statement, sign_statement
 from fedvault.remote.shard_writer import Upload
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import encode_payload
@@ -57,6 +57,10 @@ class CraftedUpdate:
 
     def change_statement(self, **changes):
         self.statement = replace(self.statement, **changes)
+
+    def set_wrapped_key(self, wrapped_key):
+        masking = self.statement.masking
+        self.change_statement(protection=MaskedProtection(wrapped_key, masking) if masking else wrapped_key)
 
     def set_shards(self, shards):
         """Commit to `shards`, whatever they hold. The table keeps its sealed slice hashes."""

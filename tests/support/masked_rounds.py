@@ -18,9 +18,9 @@ from fedvault.shards.geometry import Geometry
 from fedvault.shards.keys import wrap_content_key
 from tests.cluster.harness import TIMEOUT
 from tests.support.faulty_members import CraftedUpdate
-from tests.support.faulty_rounds import ControlledRound
+from tests.support.faulty_rounds import ControlledRound, flatten_tensors
 from tests.support.faulty_servers import record_fault
-from tests.support.masked_words import mask_words, replace_pair_seeds
+from tests.support.masked_words import mask_update, mask_words, replace_pair_seeds
 
 MASKED = {"privacy": "masked"}
 INSPECTORS = [f"inspector-{index}" for index in range(3)]
@@ -35,7 +35,7 @@ class CraftedMaskedUpdate(CraftedUpdate):
     """The MaskedWords `masked` as the update of `member` in the open round of `head`."""
 
     def __init__(self, cluster, member, head, masked):
-        self.cluster, self.client, self.masked = cluster, cluster.get_client(member), masked
+        self.cluster, self.client, self.masked, self.head = cluster, cluster.get_client(member), masked, head
         # Receipts are checked against the client's latest config.
         self.client.run(self.client.session.ledger.read_barrier(), TIMEOUT)
         self.consortium_id, self.config = cluster.genesis.consortium_id, head.round_config
@@ -56,7 +56,7 @@ class CraftedMaskedUpdate(CraftedUpdate):
             MaskedProtection(wrapped_key, masked.masking),
         )
 
-    def create_record(self):
+    def create_record(self, **forgery):
         session, receipts = self.client.session, self.upload_shards()
         approvals = self.client.run(
             collect_approvals(
@@ -64,7 +64,22 @@ class CraftedMaskedUpdate(CraftedUpdate):
             ),
             TIMEOUT,
         )
-        return MaskedUpdateRecord(self.sign_statement(holders=list_holders(receipts)), receipts, approvals)
+        signed = self.sign_statement(holders=list_holders(receipts), **forgery)
+        return MaskedUpdateRecord(signed, receipts, approvals)
+
+
+def craft_valid_update(current, member, tensors=None):
+    """Return the CraftedUpdate of `tensors`, by default the member's, in the ControlledRound `current`."""
+    cluster, tensors = current.cluster, tensors or current.updates[member]
+    if not current.head.round_config.is_masked:
+        return CraftedUpdate(cluster, member, tensors)
+    secret = cluster.get_client(member).home.load_secrets("decryption")[0]
+    values = (flatten_tensors(item).astype(np.float32) for item in (tensors, current.parent.tensors))
+    fingerprint = bytes.fromhex(cluster.compute_adapter_fingerprint(tensors))
+    masked = mask_update(current.parameters, member, secret, *values, fingerprint)
+    update = CraftedMaskedUpdate(cluster, member, current.head, masked)
+    update.tensors = tensors
+    return update
 
 
 class MaskedRound(ControlledRound):
