@@ -75,6 +75,7 @@ class NearCopyCheck:
         self._context = pinned.context
         self._parent_sketch: bytes | None = None
         self._change_norm: float | None = None
+        self._radius_factor: float | None = None
         self._pending_syncs: list[Callable[[], None]] = []
 
     def _check_privacy(self, fingerprint: bytes, relation: str) -> None:
@@ -165,6 +166,17 @@ class NearCopyCheck:
         with limit_blas_threads():
             return compute_sketch(elements, uses_blas=True)
 
+    async def _is_within_radius(self, distance: float, change_norm: float) -> bool:
+        """The factor is at most 1, and takes a pass over the update, so an ordinary update skips it."""
+        from fedvault.client.sketches import compute_radius_factor
+
+        if not distance <= NEAR_COPY_FRACTION * change_norm < math.inf:
+            return False
+        if self._radius_factor is None:
+            elements = self._get_update_elements(), await self._read_parent_elements()
+            self._radius_factor = await asyncio.to_thread(compute_radius_factor, *elements)
+        return distance <= NEAR_COPY_FRACTION * change_norm * self._radius_factor
+
     async def _has_same_direction(self, entry: SketchEntry, earlier: SketchEntry) -> bool:
         """For one parent. A multiple of an earlier change cancels in a multiple of the earlier sum."""
         from fedvault.client.sketches import estimate_sine
@@ -173,7 +185,9 @@ class NearCopyCheck:
             self._parent_sketch = await asyncio.to_thread(
                 self._compute_sketch, await self._read_parent_elements()
             )
-        return estimate_sine(entry.sketch, earlier.sketch, self._parent_sketch) <= NEAR_COPY_FRACTION
+        return await self._is_within_radius(
+            estimate_sine(entry.sketch, earlier.sketch, self._parent_sketch), 1
+        )
 
     async def _has_same_values(self, entry: SketchEntry, earlier: SketchEntry) -> bool:
         """For any parents. The aggregators of two plaintext rounds read both updates anyway."""
@@ -186,10 +200,8 @@ class NearCopyCheck:
         if self._change_norm is None:
             elements = self._get_update_elements(), await self._read_parent_elements()
             self._change_norm = await asyncio.to_thread(compute_distance, *elements)
-        return (
-            estimate_distance(entry.sketch, earlier.sketch)
-            <= NEAR_COPY_FRACTION * self._change_norm
-            < math.inf
+        return await self._is_within_radius(
+            estimate_distance(entry.sketch, earlier.sketch), self._change_norm
         )
 
     async def _add_entry(

@@ -1,10 +1,12 @@
 """A small linear sketch of an update, from which its distance to another follows."""
 
 import math
+from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 if TYPE_CHECKING:
     from fedvault.masking.sender import ElementReader
@@ -12,6 +14,12 @@ if TYPE_CHECKING:
 # Each of the sums adds all rows of the elements, with its own pseudorandom sign for each row.
 SUM_COUNT, ROW_ELEMENTS = 16, 31
 BLOCK_ROWS = 4096
+
+# A change's reference is the magnitude that this many of its values reach, or this share if that is more.
+REFERENCE_COUNT, REFERENCE_SHARE = 1024, 1 / 64
+# A value whose binary exponent exceeds the reference's by more than this is an outlier.
+OUTLIER_BITS = 3
+MIN_INLIER_SHARE, MAX_INLIER_SHARE = 0.01, 0.25
 
 
 def compute_sketch(elements: "ElementReader", *, uses_blas: bool = False) -> bytes:
@@ -33,13 +41,36 @@ def compute_sketch(elements: "ElementReader", *, uses_blas: bool = False) -> byt
     return sums.tobytes()
 
 
+def _iterate_differences(first: "ElementReader", second: "ElementReader") -> Iterator[NDArray[np.float64]]:
+    step = BLOCK_ROWS * ROW_ELEMENTS
+    for start in range(0, len(first), step):
+        yield np.subtract(first[start : start + step], second[start : start + step], dtype="f8")
+
+
 def compute_distance(first: "ElementReader", second: "ElementReader") -> float:
-    total, step = 0.0, BLOCK_ROWS * ROW_ELEMENTS
     with np.errstate(all="ignore"):
-        for start in range(0, len(first), step):
-            difference = np.subtract(first[start : start + step], second[start : start + step], dtype="f8")
-            total += float(np.einsum("i,i", difference, difference))
-    return math.sqrt(total)
+        return math.sqrt(
+            sum(float(np.einsum("i,i", item, item)) for item in _iterate_differences(first, second))
+        )
+
+
+def compute_radius_factor(update: "ElementReader", parent: "ElementReader") -> float:
+    """Return the share of the change's norm that is not in its outliers, if those dominate it, else 1.
+
+    A buffer with statistics of the data repeats its large change in every training (journal/2423).
+    """
+    counts, squares = np.zeros((2, 2**11))
+    with np.errstate(all="ignore"):
+        for values in _iterate_differences(update, parent):
+            # The biased exponent of a float64, which is 0 for an unchanged value.
+            exponents = np.abs(values).view(np.int64) >> 52
+            counts += np.bincount(exponents, minlength=len(counts))
+            squares += np.bincount(exponents, np.square(values), len(counts))
+        changed_count = counts[1:].sum()
+        rank = max(min(REFERENCE_COUNT, changed_count / 2), REFERENCE_SHARE * changed_count)
+        reference = np.flatnonzero(counts[::-1].cumsum()[::-1] >= rank)[-1]
+        share = math.sqrt(squares[: reference + OUTLIER_BITS + 1].sum() / squares.sum())
+    return max(share, MIN_INLIER_SHARE) if share < MAX_INLIER_SHARE else 1.0
 
 
 def estimate_sine(first: bytes, second: bytes, origin: bytes) -> float:
