@@ -44,6 +44,8 @@ _CODE_FIELDS = frozenset(
         *("transformers_weights", "configuration_files"),
     }
 )
+# PEFT opens the paths in these fields at each load. Each has the value that opens nothing.
+_PEFT_PATH_FIELDS = {"prompt_tuning_init_state_dict_path": None, "adapters": None, "shadow_model": "mirror"}
 _BUILTIN_IMPLEMENTATIONS = (None, "eager", "sdpa", "flex_attention", "grouped_mm", "batched_mm")
 
 
@@ -106,8 +108,22 @@ def _iterate_fields(config: object) -> Iterator[tuple[str, Any]]:
             pending += value
 
 
+def _check_peft_paths(config: Mapping[str, Any]) -> None:
+    """The members load the base model anyway, so prompt tuning may name its tokenizer."""
+    harmless_values = _PEFT_PATH_FIELDS | {"tokenizer_name_or_path": config.get("base_model_name_or_path")}
+    for name, expected in harmless_values.items():
+        if (value := config.get(name)) and value != expected:
+            raise InvalidInputError(
+                f"field {name!r} is {json.dumps(value):.200}, expected {json.dumps(expected):.200}: every "
+                "member's loader would open that path. If the path only initializes the tensors, remove it "
+                "and set 'prompt_tuning_init' to \"RANDOM\""
+            )
+
+
 def check_no_code(config: Mapping[str, Any]) -> None:
-    """Raise InvalidInputError if `config`, at any depth, would make its loader run code of its choice."""
+    """Raise InvalidInputError if `config` would make its loader run code or open a file of its choice."""
+    if "peft_type" in config:
+        _check_peft_paths(config)
     for name, value in _iterate_fields(config):
         is_kernel = "_implementation" in name and not name.endswith("_autoset")
         if (name in _CODE_FIELDS and value) or (is_kernel and value not in _BUILTIN_IMPLEMENTATIONS):

@@ -16,6 +16,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from safetensors.numpy import save_file
 
+from fedvault.adapters.config import check_initial_config
 from fedvault.adapters.exports import decode_tensors
 from fedvault.adapters.payload import PayloadFile, PayloadLayout
 from fedvault.adapters.payload_files import read_model_fingerprint
@@ -303,6 +304,27 @@ def test_adapter_config_that_trusts_remote_code_is_never_written(tmp_path, spec)
         save_adapter(
             tmp_path / "output", build_payload(STATE, spec), AdapterSpec("float32", spec.tensors, config)
         )
+
+
+@pytest.mark.parametrize(
+    ("method", "field", "value", "harmless_value"),
+    [
+        ("MULTITASK_PROMPT_TUNING", "prompt_tuning_init_state_dict_path", "/other/source.pt", None),
+        ("XLORA", "adapters", {"0": "/other/lora"}, {}),
+        ("SHADOW", "shadow_model", "other/model", "mirror"),
+        ("PROMPT_TUNING", "tokenizer_name_or_path", "other/tokenizer", "base"),
+    ],
+)
+def test_adapter_config_that_names_another_file_is_refused(
+    tmp_path, spec, method, field, value, harmless_value
+):
+    config = {"peft_type": method, "base_model_name_or_path": "base", field: value}
+    check_initial_config(config | {field: harmless_value})
+    with pytest.raises(InvalidInputError, match=f"{field}.* would open that path"):
+        check_initial_config(config)
+    other_spec = AdapterSpec("float32", spec.tensors, json.dumps(config))
+    with pytest.raises(InvalidInputError, match="would open that path"):
+        save_adapter(tmp_path / "output", build_payload(STATE, spec), other_spec)
 
 
 def test_update_may_lack_the_buffers_of_a_published_checkpoint(tmp_path, spec):
