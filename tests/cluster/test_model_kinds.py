@@ -46,7 +46,7 @@ def assert_mean(model, updates):
 
 @pytest.mark.parametrize("privacy", ["masked", "plaintext"])
 def test_sharded_checkpoint_is_averaged_and_audited(create_cluster, tmp_path, privacy):
-    settings = {"privacy": privacy} | ({"initial_bound": 10} if privacy == "masked" else {})
+    settings = {"privacy": privacy}
     cluster = create_cluster(model=save_checkpoint(tmp_path / "model-0", STATE, 3), aggregation=settings)
     output = tmp_path / "global"
     cluster.run_cli("model", "get", "--output", output)
@@ -154,6 +154,38 @@ def test_update_is_refused_in_a_task_that_gives_it_other_scales(create_cluster, 
         with pytest.raises(RefusedError, match="nearly equals"):
             client.submit_update(update, parent=second_parent, timeout=TIMEOUT)
     client.submit_update(train_state(parent.tensors, 99), parent=second_parent, timeout=TIMEOUT)
+
+
+def test_delta_of_8_bits_is_refused_for_running_statistics(create_cluster, tmp_path):
+    model = save_checkpoint(tmp_path / "model-0", STATE)
+    cluster = create_cluster(model=model, aggregation={"privacy": "masked"})
+    for options in (), ("--create-task", "second", "--model", model):
+        arguments = "governance", "propose", *options, "--set", "delta_bits", 8, "--reason", "test"
+        error = cluster.run_cli(*arguments, home="member-00", expected_status=2)
+        assert "expected 16 for a model with running statistics" in error["message"]
+
+
+def test_buffer_with_data_statistics_does_not_make_new_training_a_near_copy(create_cluster, tmp_path):
+    """Each site's buffer has the same values in every round, and 99.9% of the change's norm."""
+    state = {"feature_mean": np.zeros(64, np.float32), "weight": np.zeros((80, 80), np.float32)}
+    save_file(state, path := tmp_path / "model-0.safetensors")
+    cluster = create_cluster(model=path, aggregation={"privacy": "masked"})
+    site_means = np.random.default_rng(0).normal(0, 10, (4, 64)).astype(np.float32)
+
+    def train_site(parent, index, seed):
+        change = np.random.default_rng([index, seed]).normal(0, 0.02, (80, 80)).astype(np.float32)
+        return {"feature_mean": site_means[index], "weight": parent.tensors["weight"] + change}
+
+    first_parent = cluster.get_client().get_model()
+    updates = [train_site(first_parent, index, 1) for index in range(4)]
+    near_copy = updates[0] | {"weight": updates[0]["weight"] * np.float32(1.02)}
+    model = submit_updates(cluster, first_parent, updates)
+    for parent in model, create_file_task(cluster, "second", path):
+        client = cluster.get_client("member-00", parent.task)
+        with pytest.raises(RefusedError, match="nearly equals"):
+            client.submit_update(near_copy, parent=parent, timeout=TIMEOUT)
+        update = train_site(parent, 0, 2 + parent.round_number)
+        assert client.submit_update(update, parent=parent, timeout=TIMEOUT).round_number == parent.next_round
 
 
 def test_cluster_init_takes_a_whole_model_without_a_base_model(tmp_path):

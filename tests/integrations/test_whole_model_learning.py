@@ -30,8 +30,7 @@ def test_fresh_batch_norms_through_flower_reach_the_loss_of_fedavg(tmp_path, pix
     labels, patterns = torch.arange(1300) % 10, torch.rand(10, 3, 16, 16, generator=generator)
     images = pixel_scale * (patterns[labels] + torch.rand(1300, 3, 16, 16, generator=generator)) / 2
     experiment = batch_norm.Experiment(images, labels, seed=1, round_count=6, sizes=(300,) * 4)
-    # The default bound would clip round 1, which is a large part of so short a run.
-    result = batch_norm.run_masked_rounds(experiment, tmp_path, initial_bound=30)
+    result = batch_norm.run_masked_rounds(experiment, tmp_path)
     expected = batch_norm.run_fedavg(experiment)
     assert (result["excluded_count"], result["least_clip_factors"]) == (0, [1] * 6)
     assert expected["loss"] < 0.5 and result["loss"] == pytest.approx(expected["loss"], rel=0.1)

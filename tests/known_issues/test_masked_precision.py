@@ -4,6 +4,7 @@ from itertools import product
 
 import numpy as np
 
+from fedvault.masking.deltas import apply_delta, encode_delta
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.masked_arithmetic import MaskedArithmetic, create_config
 
@@ -17,6 +18,17 @@ def test_small_updates_of_light_trainers_survive_the_first_round():
     error = np.linalg.norm(model - expected) / np.linalg.norm(expected - round_.parent)
     if error > 0.05:
         raise KnownIssueError(f"the model's change has a relative error of {error:.2f}")
+
+
+@known_issue
+def test_small_running_variance_survives_beside_a_changed_weight():
+    """A row has a weight that changes by 0.1, and a variance with a fresh one's scale that falls to 0.001."""
+    parent = np.array([0.5, 0.003 / 1024], np.float32)
+    expected, mean_step = np.array([0.6, 0.001 / 1024]), 2.0**-30
+    delta = encode_delta(parent, np.rint((expected - parent) / mean_step).astype(np.int32), mean_step, 16)
+    apply_delta(parent, delta, model := np.empty_like(parent), 16)
+    if (ratio := model[1] / expected[1]) > 1.1:
+        raise KnownIssueError(f"the variance is {ratio:.1f} times the mean of the updates")
 
 
 @known_issue

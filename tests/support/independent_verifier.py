@@ -469,7 +469,8 @@ def compute_model(rule, parent, updates, weights, config):
 class MaskedTask:
     """The arithmetic of consecutive masked rounds. `pinned` is the first one's MaskedRound, if any."""
 
-    def __init__(self, directory, tensors, pinned):
+    def __init__(self, directory, spec, pinned):
+        tensors, self.min_default_bound = spec[1], 32 if list_variances(spec) else 0
         self.directory, self.tensor_sizes = directory, [math.prod(shape) for _, shape in sorted(tensors)]
         self.layout = Layout([["masked_words", [sum(self.tensor_sizes)]]], "uint32")
         self.parent_norms, self.later_norms = pinned[2:4] if pinned else (None, None)
@@ -503,7 +504,8 @@ class MaskedTask:
 
     def compute_model(self, ended, parent, total, sizes):
         weights, baseline = ended.config["weights"], self.later_norms or self.parent_norms
-        initial_bound = ended.config["rounds"].get("initial_bound") or 0.01 * math.sqrt(len(total))
+        default_bound = max(0.01 * math.sqrt(len(total)), self.min_default_bound)
+        initial_bound = ended.config["rounds"].get("initial_bound") or default_bound
         bounds = masking.compute_bounds(baseline and (dict(baseline[0]), baseline[1]), sizes, initial_bound)
         step, inputs = (
             masking.compute_step(bounds, weights),
@@ -532,9 +534,12 @@ class MaskedTask:
             self.later_norms = norms
 
 
+def list_variances(spec):
+    return json.loads(spec[2] or "{}").get("fedvault_format", {}).get("nonnegative", ())
+
+
 def raise_variances(spec, parent, model):
-    _, tensors, adapter_config = spec
-    names, start = json.loads(adapter_config or "{}").get("fedvault_format", {}).get("nonnegative", ()), 0
+    tensors, names, start = spec[1], list_variances(spec), 0
     for name, shape in sorted(tensors):
         part = slice(start, start := start + math.prod(shape))
         if name in names:
@@ -638,7 +643,12 @@ def verify_bundle(directory, genesis_path):
     pinned = next((item for item in (fields[12] if len(fields) > 12 else ()) if item[0] == round_id), None)
     erased = [[item[4], item[1]] for item in revocations if item[5] == "erasure"]
     return reproduce_models(
-        directory, genesis, reader.rounds.values(), parent, erased, MaskedTask(directory, tensors, pinned)
+        directory,
+        genesis,
+        reader.rounds.values(),
+        parent,
+        erased,
+        MaskedTask(directory, genesis["spec"], pinned),
     )
 
 

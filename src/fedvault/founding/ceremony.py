@@ -49,7 +49,7 @@ from fedvault.home.identity import (
     list_decryption_keys,
     read_public_file,
 )
-from fedvault.ledger.config_rules import check_config, check_masked_model_sizes, check_unique
+from fedvault.ledger.config_rules import check_config, check_masked_models, check_unique
 from fedvault.ledger.inspector_changes import map_reading_inspectors
 from fedvault.ledger.readers import list_reader_keys
 from fedvault.ledger.risks import (
@@ -214,7 +214,7 @@ def assemble_draft(
         read_model_fingerprint(model, spec),
         settings.allow_erasure,
     )
-    check_masked_model_sizes(genesis, config)
+    check_masked_models(genesis, config)
     return genesis
 
 
@@ -314,7 +314,7 @@ def sign_genesis(genesis: Genesis, home: Home) -> Approval:
 def approve_genesis(genesis: Genesis, home: Home) -> Approval:
     """Check everything in `genesis` that needs this home's keys, and sign it. See also `check_model`."""
     check_config(genesis.config)
-    check_masked_model_sizes(genesis, genesis.config)
+    check_masked_models(genesis, genesis.config)
     entry = _check_own_entry(genesis, home)
     if not isinstance(entry, Member):
         raise InvalidInputError(f"{home.name} is an {home.identity.kind}; only members approve the genesis")

@@ -27,6 +27,7 @@ from fedvault.formats.masking import (
     MIN_TRAINER_COUNT,
     PROJECTION_WORDS,
 )
+from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.plans import merge_plan
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.signatures import is_public_key_valid
@@ -300,22 +301,30 @@ def _check_privacy(config: Config, previous: Config | None) -> None:
     _require(is_known, f"aggregation.replayer{suffix}", rounds.replayer, "an auditor or a member")
 
 
-def check_masked_model_sizes(genesis: Genesis, config: Config, previous: Config | None = None) -> None:
-    """Raise InvalidInputError if `config`, which has passed `check_config`, masks a model that is too small.
+def check_masked_models(genesis: Genesis, config: Config, previous: Config | None = None) -> None:
+    """Raise InvalidInputError if `config`, which has passed `check_config`, masks a model that it cannot.
 
-    A task's spec never changes, so only the tasks that `previous` does not mask are checked.
+    A task's spec never changes, so only the tasks that `previous` does not mask in the same way are checked.
     """
-    checked = {item.task.name for item in previous.list_tasks() if item.is_masked} if previous else set()
+    earlier_tasks = previous.list_tasks() if previous else ()
+    checked = {(item.task.name, item.rounds.delta_bits) for item in earlier_tasks if item.is_masked}
     for item in config.list_tasks():
-        if item.is_masked and item.task.name not in checked:
-            element_count = genesis.get_definition(item).spec.element_count
+        if item.is_masked and (item.task.name, item.rounds.delta_bits) not in checked:
+            spec, suffix = genesis.get_definition(item).spec, describe_task(item.task.name)
             _require(
-                element_count >= MIN_MASKED_ELEMENT_COUNT,
-                f"the model's value count{describe_task(item.task.name)}",
-                element_count,
+                spec.element_count >= MIN_MASKED_ELEMENT_COUNT,
+                f"the model's value count{suffix}",
+                spec.element_count,
                 f"at least {MIN_MASKED_ELEMENT_COUNT} in masked rounds, because an inspector learns "
                 f"{PROJECTION_WORDS} sums of each update, which reveal much of a smaller one; "
                 f"use a larger adapter, {PLAINTEXT_REMEDY}",
+            )
+            _require(
+                not get_model_format(spec).nonnegative or item.rounds.delta_bits == DEFAULT_DELTA_BITS,
+                f"aggregation.delta_bits{suffix}",
+                item.rounds.delta_bits,
+                f"{DEFAULT_DELTA_BITS} for a model with running statistics, because fewer bits round a "
+                "variance by more than its value",
             )
 
 

@@ -20,7 +20,7 @@ from fedvault.ledger.approvals import count_approvals
 from fedvault.ledger.authorization import check_unfinished
 from fedvault.ledger.config_rules import (
     check_config,
-    check_masked_model_sizes,
+    check_masked_models,
     count_missing_slots,
     has_committee,
 )
@@ -96,7 +96,7 @@ def _request_round_rotations(transition: Transition, config: Config) -> None:
 def _put_config(transition: Transition, config: Config) -> None:
     """Check and adopt `config`. What a removed member or a replaced admin key signed no longer counts."""
     check_config(config, transition.config)
-    check_masked_model_sizes(transition.genesis, config, transition.config)
+    check_masked_models(transition.genesis, config, transition.config)
     previous = transition.config.members_by_name
     invalidated = {
         member.name

@@ -11,6 +11,7 @@ import numpy as np
 from fedvault.client.results import Manifest, Model
 from fedvault.errors import IntegrityError
 from fedvault.formats.config import Config
+from fedvault.formats.model_formats import get_model_format
 from fedvault.local_cluster import reference
 from fedvault.local_cluster.reference import Tensors
 
@@ -52,7 +53,8 @@ def _check_masked_manifest(manifest: Manifest, norms: Mapping[str, float], sizes
 
 def _compute_max_step(config: Config, parent: Model, sizes: Mapping[str, int]) -> float:
     """Return the largest quantization step of the round after `parent`. A bound grows at most fourfold."""
-    initial_bound = config.rounds.initial_bound or 0.01 * math.sqrt(parent.spec.element_count)
+    minimum = 32 if get_model_format(parent.spec).nonnegative else 0
+    initial_bound = config.rounds.initial_bound or max(0.01 * math.sqrt(parent.spec.element_count), minimum)
     bounds = _compute_bounds(parent.manifest.norms or {}, sizes)
     weighted = (
         config.weights[member] * (4 * bound if math.isfinite(bound) else initial_bound)

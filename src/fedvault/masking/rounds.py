@@ -10,15 +10,19 @@ from fedvault.aggregation.outcome import list_sizes
 from fedvault.aggregation.rules import CLIP_BOUND_RATIO
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Config
+from fedvault.formats.definitions import Definition
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.masking import MIN_NORM, SEED_BYTES, DeltaBits, MaskedRound, Masking, RoundNorms
+from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.state import RoundState
 from fedvault.masking.bounds import NORM_BITS, compute_median_bounds, round_norm
 
 # The largest norm of a trainer's unrounded words. The limits of 100 trainers sum to less than 2**31.
 MAX_WORD_NORM = 2.0**24
 INITIAL_BOUND_RMS = 0.01
+# Running statistics reach the values of the data within round 1, whatever the learning rate (journal/2422).
+MIN_INITIAL_BOUND_WITH_STATISTICS = 32.0
 MIN_ORDINARY_FACTOR = 0.5
 # The inputs' sum may exceed the sum of their limits by this factor, which covers the norm check's slack.
 SUM_NORM_RATIO = 2
@@ -29,6 +33,11 @@ def get_sizes(round_config: Config) -> dict[str, int]:
     names = sorted(round_config.trainers)
     sizes = [1] * len(names) if round_config.rule == "clipped_mean" else list_sizes(round_config, names)
     return dict(zip(names, sizes, strict=True))
+
+
+def compute_default_initial_bound(definition: Definition) -> float:
+    minimum = MIN_INITIAL_BOUND_WITH_STATISTICS if get_model_format(definition.spec).nonnegative else 0.0
+    return max(INITIAL_BOUND_RMS * math.sqrt(max(definition.model_shape.element_count, 1)), minimum)
 
 
 def _update_clip_factors(factors: dict[str, float], norms: RoundNorms, sizes: Mapping[str, int]) -> None:
@@ -82,14 +91,14 @@ class MaskParameters:
     def from_round(
         cls, genesis: Genesis, round_config: Config, masked_round: MaskedRound
     ) -> "MaskParameters":
-        sizes, count = get_sizes(round_config), genesis.get_definition(round_config).model_shape.element_count
+        sizes, definition = get_sizes(round_config), genesis.get_definition(round_config)
         return cls(
             masked_round,
             {name: round_config.trainers[name].decryption_key for name in sizes},
             {name: round_config.weights[name] for name in sizes},
             sizes,
-            count,
-            round_config.rounds.initial_bound or INITIAL_BOUND_RMS * math.sqrt(max(count, 1)),
+            definition.model_shape.element_count,
+            round_config.rounds.initial_bound or compute_default_initial_bound(definition),
             round_config.rounds.delta_bits,
         )
 

@@ -10,6 +10,7 @@ from fedvault.local_cluster.creation import create_cluster
 from fedvault.local_cluster.directory import ClusterDirectory
 from fedvault.local_cluster.synthetic import load_layout
 from tests.cluster.harness import SMALL_MODEL, write_small_layout
+from tests.support.state_dicts import create_state, save_checkpoint
 
 
 def found_cluster(directory, member_count=4, rounds=None, **aggregation):
@@ -65,6 +66,19 @@ def test_model_that_an_inspectors_sums_reveal_is_refused(tmp_path):
     settings = convert_settings({"members": members})
     with pytest.raises(InvalidInputError, match=r"is 2232, expected at least 2240 .* learns 256 sums"):
         create_cluster(tmp_path / "cluster", settings, *load_layout(write_small_layout(tmp_path, 279)), 3000)
+
+
+def test_delta_of_8_bits_is_refused_only_for_running_statistics(tmp_path):
+    members = [{"name": f"member-{index:02}", "storage_nodes": 2} for index in range(4)]
+    settings = convert_settings({"members": members, "aggregation": {"delta_bits": 8}})
+    model = save_checkpoint(tmp_path / "model-0", state := create_state())
+    with pytest.raises(InvalidInputError, match="delta_bits is 8, expected 16 for a model with running"):
+        create_cluster(tmp_path / "refused", settings, *create_spec(model), 3000)
+    save_checkpoint(model, {name: item for name, item in state.items() if "running" not in name})
+    assert (
+        create_cluster(tmp_path / "cluster", settings, *create_spec(model), 3000).config.rounds.delta_bits
+        == 8
+    )
 
 
 def test_weights_that_g_members_expose_are_refused_only_with_masks(tmp_path):
