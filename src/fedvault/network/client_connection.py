@@ -27,6 +27,7 @@ from fedvault.network.session import ControlConnection
 from fedvault.network.sockets import connect_socket
 from fedvault.network.tls import ProtocolVersionError, ServerAbsentError, TlsContext
 from fedvault.network.turns import TurnQueue
+from fedvault.runtime.tasks import set_timeout_cause
 
 if TYPE_CHECKING:
     from fedvault.network.tunnels import Gateways, Tunnel
@@ -285,8 +286,12 @@ class ClientConnection(ControlConnection):
             report_exception(switch_error)
         self.close_error = error
         self._close_probe()
-        if self._gateway_tunnel:
-            self._gateway_tunnel.close()
+        if tunnel := self._gateway_tunnel:
+            if self._calls or not self.is_established:
+                tunnel.record_failure()
+            if self._calls and error.code == "unavailable":
+                set_timeout_cause(str(self.create_close_error()))
+            tunnel.close()
         self.opener.close_connections()
         self.connect_task.cancel()
         self.handshake_ended.set()
@@ -298,7 +303,11 @@ class ClientConnection(ControlConnection):
 
     def create_close_error(self) -> FedvaultError:
         assert self.close_error is not None
-        return type(self.close_error)(f"{self._peer.address}: {self.close_error}", self.close_error.code)
+        error, route = self.close_error, self._peer.address
+        # Callers compare the servers' refusals, which a gateway does not cause.
+        if self._gateway_tunnel and error.code == "unavailable":
+            route += f" through the gateway {self._gateway_tunnel.gateway_address}"
+        return type(error)(f"{route}: {error}", error.code)
 
     def start_call(
         self,

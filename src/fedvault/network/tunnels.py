@@ -3,7 +3,9 @@
 A session's TLS runs end to end in a stream, so a gateway can only delay or end it. The rules are:
 
 1. A session takes the first gateway that has not failed for its server. Once all have, each gets a new turn.
-2. A gateway fails for a server if it opens no stream, if TLS fails, or if the stream soon ends.
+   A gateway to which the last connection attempt has failed comes last, and is retried in the background.
+2. A gateway fails for a server if it opens no stream, or if the session breaks or ends before its calls.
+   A gateway can imitate a proxy's reset and a server's restart, so those count too.
 3. It also fails if a handshake or an echo is late while few bodies arrive through it. That covers a stall,
    a delay and a throttle. The server's timeout then doubles, since the server or the link may be the cause.
 4. When a handshake ends, the gateways that had failed for that server move to the end of the order.
@@ -14,6 +16,7 @@ import math
 import os
 import socket
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import cycle
 
@@ -27,7 +30,7 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.network.routes import GATEWAY_NAME
 from fedvault.network.sockets import close_in_forked_children, parse_address
 from fedvault.network.streams import Multiplexer, Stream, StreamTarget
-from fedvault.runtime.tasks import set_timeout_cause
+from fedvault.runtime.tasks import cancel_tasks, set_timeout_cause, start_background_task
 
 GATEWAY_VARIABLE = "FEDVAULT_GATEWAY"
 # TCP connections to one gateway. A single one cannot fill a link that loses packets.
@@ -59,7 +62,6 @@ class _ClientMultiplexer(Multiplexer):
 
     def __init__(self, connection: ClientConnection) -> None:
         super().__init__(connection)
-        self.start_time = connection.loop.time()
         self.ready_callbacks: dict[int, Callable[[], None]] = {}
 
     def handle_frame(self, kind: int, stream_id: int, payload: bytes, body_length: int) -> None:
@@ -78,9 +80,27 @@ class _Gateway:
         self.body_bytes = 0
         # Their rate when an echo was last late, and the time of that.
         self.late_byte_rate, self.late_time = 0.0, -math.inf
+        self.is_unreachable = False
+        self.retry_task: asyncio.Task[None] | None = None
+        # The gateway's refusal of the client's key, if it has opened no stream since. Nothing proves it.
+        self.refusal: str | None = None
+
+    def retry_if_unreachable(self) -> None:
+        async def retry_connection() -> None:
+            with suppress(FedvaultError):
+                await self.connect()
+
+        if self.is_unreachable and (self.retry_task is None or self.retry_task.done()):
+            self.retry_task = start_background_task(retry_connection())
 
     async def connect(self) -> _ClientMultiplexer:
-        link = await next(self._next_pools).open_session(self.endpoint, GATEWAY_NAME)
+        try:
+            link = await next(self._next_pools).open_session(self.endpoint, GATEWAY_NAME)
+        except BaseException:
+            # This includes the cancellation by a timeout.
+            self.is_unreachable = True
+            raise
+        self.is_unreachable = False
         if not isinstance(link.multiplexer, _ClientMultiplexer):
             link.multiplexer = _ClientMultiplexer(link)
         return link.multiplexer
@@ -106,9 +126,13 @@ class Tunnel:
         self._counted_bytes = peer.body_bytes
         self._echo: PendingCall | None = None
         self._echo_check_count = self._echo_start_bytes = 0
-        self._has_failed = self._is_routine_end = False
+        self._has_failed = False
         # Without a pinned key, the gateway itself can end the handshake and answer the echoes.
         self._is_pinned = peer.public_key != ANY_SERVER_KEY
+
+    @property
+    def gateway_address(self) -> str:
+        return self._gateway.endpoint.address
 
     @property
     def timeout(self) -> float:
@@ -119,7 +143,7 @@ class Tunnel:
         return limits.gateway_timeout * self._route.timeout_factor
 
     async def open(self) -> None:
-        multiplexer, peer, limits = await self._gateway.connect(), self._peer, self._owner.limits
+        multiplexer, peer = await self._gateway.connect(), self._peer
         stream_id, outcome = multiplexer.last_stream_id + 1, asyncio.Queue[str | None]()
 
         def handle_ready() -> None:
@@ -128,16 +152,14 @@ class Tunnel:
                 item.setblocking(False)
                 close_in_forked_children(item)
             stream.attach_socket(far_end)
+            self._gateway.refusal = None
             outcome.put_nowait(None)
 
         def handle_close(reason: str) -> None:
-            # A proxy's periodic reset ends every stream of a link, and a server's restart ends one.
-            since = multiplexer.start_time if multiplexer.connection.is_closed else start_time
-            self._is_routine_end = self._loop.time() - since > 2 * limits.gateway_timeout
             multiplexer.ready_callbacks.pop(stream_id, None)
             outcome.put_nowait(reason)
 
-        start_time, stream = self._loop.time(), multiplexer.add_stream(stream_id, handle_close)
+        stream = multiplexer.add_stream(stream_id, handle_close)
         self._stream, multiplexer.ready_callbacks[stream_id] = stream, handle_ready
         target = StreamTarget(
             peer.address, peer.public_key, peer.server_name or ("" if self._is_pinned else "validator")
@@ -145,7 +167,9 @@ class Tunnel:
         multiplexer.connection.send_frame(frames.STREAM_OPEN, stream_id, encode(target))
         try:
             if (reason := await outcome.get()) is not None:
-                raise UnavailableError(str(multiplexer.connection.close_error or reason))
+                if (error := multiplexer.connection.close_error) and error.code == "unauthorized":
+                    self._gateway.refusal = str(error)
+                raise UnavailableError(str(error or reason))
         except BaseException:
             stream.close("the client has cancelled the stream")
             if hasattr(self, "socket"):
@@ -157,8 +181,8 @@ class Tunnel:
             self._owner.demote_gateways(self._route.failed - {self._gateway})
 
     def record_failure(self, *, is_timeout: bool = False) -> None:
-        """Send the server's next session through another gateway, unless the stream's end was routine."""
-        if self._has_failed or (self._is_routine_end and not is_timeout):
+        """Send the server's next session through another gateway."""
+        if self._has_failed:
             return
         route, self._has_failed = self._route, True
         route.failed.add(self._gateway)
@@ -196,11 +220,8 @@ class Tunnel:
         self.end_late_session(session, "echo")
 
     def end_late_session(self, session: ClientConnection, expected: str) -> None:
-        message = (
-            f"no {expected} within {self.timeout:g} s through the gateway {self._gateway.endpoint.address}"
-        )
+        message = f"no {expected} within {self.timeout:g} s"
         self.record_failure(is_timeout=True)
-        set_timeout_cause(message)
         session.close(UnavailableError(message))
 
     def close(self) -> None:
@@ -224,6 +245,11 @@ class Gateways:
         self._gateways = [_Gateway(address, create_pool) for address in addresses]
         self._routes: dict[tuple[str, bytes], _Route] = {}
 
+    def get_refusals(self) -> dict[str, str]:
+        """Return each gateway's refusal of the client's key by its address, or nothing unless all refuse."""
+        refusals = {item.endpoint.address: item.refusal for item in self._gateways if item.refusal}
+        return refusals if len(refusals) == len(self._gateways) else {}
+
     def demote_gateways(self, gateways: set[_Gateway]) -> None:
         self._gateways.sort(key=gateways.__contains__)
 
@@ -245,7 +271,9 @@ class Gateways:
         if len(self._routes) > self.limits.max_endpoints:
             del self._routes[next(iter(self._routes))]
         causes = []
-        for gateway in sorted(self._gateways, key=route.failed.__contains__):
+        for gateway in self._gateways:
+            gateway.retry_if_unreachable()
+        for gateway in sorted(self._gateways, key=lambda item: (item.is_unreachable, item in route.failed)):
             tunnel = Tunnel(self, gateway, route, peer)
             try:
                 async with asyncio.timeout(timeout := tunnel.timeout):
@@ -261,4 +289,5 @@ class Gateways:
         raise OSError(message)
 
     async def close(self) -> None:
+        await cancel_tasks([gateway.retry_task for gateway in self._gateways if gateway.retry_task])
         await asyncio.gather(*(pool.close() for gateway in self._gateways for pool in gateway.pools))

@@ -16,7 +16,7 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.network import frames, routes
 from fedvault.network.gateway import OPENING_BYTES, UNPROVED_REASON, Gateway
 from fedvault.network.limits import STREAM_WINDOW_BYTES, Limits
-from fedvault.network.pool import ConnectionPool
+from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool
 from fedvault.network.server import Reply, Server
 from fedvault.network.sockets import configure_data_socket
 from fedvault.network.streams import RateLimit, StreamTarget
@@ -55,10 +55,14 @@ def handle_call(call):
 
 
 class ObservedGateway(Gateway):
-    """`transform(send, payload)` decides what becomes of the bytes for the client."""
+    """`transform(send, payload)` decides what becomes of the bytes for the client.
 
-    def __init__(self, *arguments):
-        super().__init__(*arguments)
+    If `impostor` is set, it is the target of every stream.
+    """
+
+    def __init__(self, key, find_member, find_target, *arguments):
+        super().__init__(key, find_member, lambda target: self.impostor or find_target(target), *arguments)
+        self.impostor = None
         self.transform, self.multiplexers, self.seen = (lambda send, payload: send(payload)), [], bytearray()
 
     def create_multiplexer(self, connection, member):
@@ -204,6 +208,59 @@ async def test_client_leaves_a_faulty_gateway(fault, honest_bytes):
         seen_bytes = len(faulty.seen)
         assert await network.add_pool().call(network.endpoint, Echo(SECRET), bytes) == SECRET
         assert fault in ("delay", "trickle") or len(faulty.seen) == seen_bytes
+
+
+@pytest.mark.parametrize("closed", ["stream", "link"])
+@run_async
+async def test_client_leaves_a_gateway_that_ends_an_old_session_at_a_request(closed):
+    async with start_network(2, limits=replace(LIMITS, gateway_timeout=3)) as network:
+        faulty, correct = network.gateways
+        await network.pool.connect(network.endpoint)
+        await asyncio.sleep(6.5)
+        (multiplexer,) = faulty.multiplexers
+        ended = multiplexer.streams[1] if closed == "stream" else multiplexer.connection
+        reason = "closed" if closed == "stream" else UnavailableError("closed")
+        faulty.transform = lambda *_: asyncio.get_running_loop().call_soon(ended.close, reason)
+        call = network.pool.call(network.endpoint, Echo(SECRET), bytes)
+        await expect_error(call, "unavailable", f"through the gateway {network.servers[0].address}")
+        assert await network.pool.call(network.endpoint, Echo(SECRET), bytes) == SECRET
+        assert (correct.stream_count, len(faulty.multiplexers)) == (1, 1)
+
+
+@run_async
+async def test_client_leaves_a_gateway_that_refuses_it_in_the_name_of_an_unpinned_server():
+    async with start_network(2, limits=Limits(gateway_timeout=600)) as network:
+        impostor = Server(OTHER_KEY, handle_call, Echo, find_identity={GATEWAY_KEY.public_key: CLIENT}.get)
+        await impostor.start("127.0.0.1:0")
+        network.ledger[ANY_SERVER_KEY] = network.ledger[SERVER_KEY.public_key]
+        network.gateways[0].impostor = Endpoint(impostor.address, OTHER_KEY.public_key)
+        endpoint = SimpleNamespace(address="127.0.0.1:0", public_key=ANY_SERVER_KEY)
+        await expect_error(network.pool.call(endpoint, Echo(SECRET), bytes), "unauthorized")
+        assert await network.pool.call(endpoint, Echo(SECRET), bytes) == SECRET
+        await impostor.close()
+
+
+@run_async
+async def test_unreachable_gateway_delays_no_later_session_and_gets_its_turn_once_it_answers():
+    async with start_network(2, limits=replace(LIMITS, gateway_timeout=3)) as network:
+        (first, second), server, accepted = network.gateways, network.servers[1], []
+        accept_connection, server.accept_connection = server.accept_connection, accepted.append
+
+        async def replace_session():
+            for multiplexer in first.multiplexers:
+                multiplexer.connection.close(UnavailableError("reset"))
+            await wait_until(lambda: not network.pool.has_connection(network.endpoint))
+            await network.pool.connect(network.endpoint)
+
+        for _ in range(6):
+            await replace_session()
+        # One connection has timed out in a session's turn, and the other is the attempt in the background.
+        assert len(accepted) == 2
+        for stream in accepted:
+            accept_connection(stream)
+        server.accept_connection = accept_connection
+        while not second.stream_count:
+            await replace_session()
 
 
 @run_async
