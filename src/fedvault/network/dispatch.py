@@ -70,6 +70,7 @@ class ServerConnection(ControlConnection):
         super().__init__(server.context, server.limits, server.turns)
         self.source, self._peer_address = source, peer_address
         self.peer_key = self.session_id = b""
+        self.may_forward = False
         # The organization's shared usage replaces this one when the connection is admitted.
         self.usage = OrganizationUsage("")
         # This connection's parts of the counts in `usage`.
@@ -244,6 +245,8 @@ class ServerConnection(ControlConnection):
         try:
             if (gateway := self._server.gateway) is None:
                 raise UnavailableError("this server is no gateway")
+            if not self.may_forward:
+                raise UnavailableError("this port forwards only through the gateway route")
             member = gateway.check_member(self.peer_key)
         except FedvaultError as error:
             self.refuse(error)

@@ -9,6 +9,7 @@ A server attaches through a SOCK_SEQPACKET *channel*, which has these messages:
     front   ATTACHED and its pid, or CONFLICT if another server has one of the routes
     server  LISTENER, with the descriptor of one more TCP listener
     front   a ClientHello, with the descriptor of its connection
+    front   GATEWAY_MOVED, when another server has taken GATEWAY_ROUTE from it
 """
 
 import os
@@ -32,6 +33,7 @@ from fedvault.network.routes import (
 )
 
 ATTACHED, CONFLICT, LISTENER = b"attached ", b"conflict", b"listener"
+GATEWAY_MOVED = b"gateway moved"
 ACCEPTS_PER_EVENT = 32
 # Of the connections without a whole ClientHello, and of those that wait for one busy or paused server.
 MAX_WAITING_CONNECTIONS = 4096
@@ -161,7 +163,11 @@ class Front:
     def _update_routes(self) -> None:
         """GATEWAY_ROUTE belongs to the server with the lowest rank, so that one process keeps the quotas."""
         ranked = sorted(self._attachments, key=lambda item: item.rank, reverse=True)
+        previous_gateway = self._routes.get(GATEWAY_ROUTE)
         self._routes = {route: item for item in ranked for route in item.routes}
+        if previous_gateway and previous_gateway is not self._routes.get(GATEWAY_ROUTE):
+            with suppress(OSError):
+                previous_gateway.channel.send(GATEWAY_MOVED)
 
     def _accept_connections(self, listener: socket.socket, family: socket.AddressFamily) -> None:
         for _ in range(ACCEPTS_PER_EVENT):

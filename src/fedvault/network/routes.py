@@ -75,3 +75,8 @@ def parse_routes(hello: bytes, max_entry_count: int = 64) -> list[bytes]:
         if name.startswith((_KEY_PREFIX, _NAME_PREFIX)):
             routes.append(name)
     return routes
+
+
+def is_gateway_hello(hello: bytes) -> bool:
+    """Return whether the front has routed `hello`, which is empty or well-formed, by GATEWAY_ROUTE."""
+    return GATEWAY_ROUTE in hello and parse_routes(hello) == [GATEWAY_ROUTE]

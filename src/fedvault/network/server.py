@@ -19,6 +19,7 @@ from fedvault.network.interrupted_bodies import InterruptedBodies
 from fedvault.network.limits import DEFAULT_LIMITS, Limits, fit_to_descriptor_limit
 from fedvault.network.quotas import OrganizationUsage
 from fedvault.network.resolver import Resolver
+from fedvault.network.routes import is_gateway_hello
 from fedvault.network.shared_port import PortClaim, SharedPort
 from fedvault.network.sockets import (
     create_listener,
@@ -154,7 +155,9 @@ class Server:
         host, port = parse_address(address)
         try:
             if self.port_claim and port:
-                self._shared_port = SharedPort(address, self.port_claim, bind, self.accept_connection)
+                self._shared_port = SharedPort(
+                    address, self.port_claim, bind, self.accept_connection, self._close_gateway_links
+                )
                 await self._shared_port.attach()
             else:
                 for listener in await bind():
@@ -235,10 +238,17 @@ class Server:
             if isinstance(error, OSError):
                 return
             raise
+        # Every server of a port has its own quotas, so only the one that the front selects may forward.
+        connection.may_forward = self._shared_port is None or is_gateway_hello(hello)
         is_known = connection.source in self._known_sources.values()
         handshakes = self._reconnecting if is_known else self._handshaking
         _add_unauthorized_connection(handshakes, connection, self.limits.max_handshakes)
         connection.attach_socket(stream, hello)
+
+    def _close_gateway_links(self) -> None:
+        for connection in (*self._handshaking, *self._reconnecting, *self._admitted):
+            if connection.may_forward:
+                connection.close(UnavailableError("another server of the port is now its gateway"))
 
     def _end_handshake(self, connection: ServerConnection) -> None:
         self._handshaking.discard(connection)

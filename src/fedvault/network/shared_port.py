@@ -60,6 +60,7 @@ class SharedPort:
     """Calls `on_connection(stream, hello)` for each connection that names a route of `claim`.
 
     `create_listeners` binds `address`, and is called only by the server that starts the front.
+    `on_gateway_moved` is called when another server has taken GATEWAY_ROUTE.
     """
 
     def __init__(
@@ -68,7 +69,9 @@ class SharedPort:
         claim: PortClaim,
         create_listeners: Callable[[], Awaitable[list[socket.socket]]],
         on_connection: Callable[[socket.socket, bytes], None],
+        on_gateway_moved: Callable[[], None],
     ) -> None:
+        self._on_gateway_moved = on_gateway_moved
         self._address, self._claim = address, claim
         self._create_listeners, self._on_connection = create_listeners, on_connection
         self._channel: socket.socket | None = None
@@ -157,7 +160,9 @@ class SharedPort:
                 self._close_channel()
                 self._reattach_task = start_background_task(self._reattach())
                 return
-            if descriptors:
+            if hello == front.GATEWAY_MOVED:
+                self._on_gateway_moved()
+            elif descriptors:
                 os.set_inheritable(descriptors[0], False)
                 self._on_connection(socket.socket(fileno=descriptors[0]), hello)
             else:

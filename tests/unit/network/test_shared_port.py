@@ -12,11 +12,14 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedvault.formats.encoding import encode
 from fedvault.local_cluster.ports import reserve_ports
-from fedvault.network import front, routes
+from fedvault.network import frames, front, routes
+from fedvault.network.gateway import Gateway
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool, UnexpectedServerKeyError
 from fedvault.network.server import Server
 from fedvault.network.shared_port import PortClaim, format_channel_name, is_front_running
+from fedvault.network.streams import Multiplexer, StreamTarget
 from fedvault.network.tls import PROTOCOL_VERSIONS, ServerAbsentError, TlsContext, TlsSession
 from tests.unit.network.support import (
     CLIENT,
@@ -121,6 +124,52 @@ async def test_second_instance_and_other_owner_cannot_take_the_port():
         await expect_error(create_named_server("validator").start(address), "unavailable", "already runs")
         await expect_error(create_named_server("storage-0", "other").start(address), "unavailable", "in use")
         assert await call_once(create_endpoint(address)) == "validator"
+
+
+@run_async
+async def test_only_the_server_with_the_gateway_route_forwards():
+    async def open_gateway_stream(server_name):
+        """Return the link, and the reason of the gateway or the server for ending the stream."""
+        stack.push_async_callback((pool := ConnectionPool(CLIENT_KEY)).close)
+        link = await pool.open_session(
+            SimpleNamespace(address=address, public_key=ANY_SERVER_KEY), server_name
+        )
+        link.multiplexer, reasons = Multiplexer(link), asyncio.Queue()
+        link.multiplexer.add_stream(1, reasons.put_nowait)
+        link.send_frame(frames.STREAM_OPEN, 1, encode(StreamTarget("", b"", "")))
+        reason = await reasons.get()
+        return link, str(link.close_error or reason)
+
+    async def start_gateway(name, rank):
+        server = create_named_server(name)
+        server.port_claim = PortClaim(OWNER, [*server.port_claim.routes, routes.GATEWAY_ROUTE], rank)
+        server.gateway = Gateway(KEYS[name], lambda key: "north", lambda target: None, 1e6, server.limits)
+        stack.push_async_callback(server.close)
+        await server.start(address)
+
+    async with start_port() as (address, _), AsyncExitStack() as stack:
+        await start_gateway("validator", "1")
+        first_link, reason = await open_gateway_stream(routes.GATEWAY_NAME)
+        assert "has no such server" in reason
+        await start_gateway("storage-0", "0")
+        assert "only through the gateway route" in (await open_gateway_stream("validator"))[1]
+        link, reason = await open_gateway_stream(routes.GATEWAY_NAME)
+        assert link.server_key == OTHER_KEY.public_key and "has no such server" in reason
+        await wait_until(lambda: first_link.is_closed)
+
+
+@run_async
+async def test_other_user_with_the_name_of_the_front_receives_nothing(monkeypatch):
+    monkeypatch.setattr(front, "read_peer_user", lambda channel: os.geteuid() + 1)
+    async with start_port() as (address, _):
+        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
+            listener.bind(format_channel_name(address, OWNER))
+            listener.listen()
+            start = create_named_server("validator").start(address)
+            await expect_error(start, "unavailable", f"uid={os.geteuid() + 1} has the name")
+            with listener.accept()[0] as channel:
+                assert socket.recv_fds(channel, 1000, 10)[:2] == (b"", [])
+            await expect_error(call_once(create_endpoint(address)), "unavailable", "Connection refused")
 
 
 @run_async
