@@ -20,9 +20,9 @@ from fedvault.formats.storage_requests import ForwardStripes
 from fedvault.remote.shard_uploads import PIECE_BYTES, open_upload
 from fedvault.remote.stored_shards import run_until_sufficient
 from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, Transfers, compute_transfer_timeout
-from fedvault.runtime.tasks import gather_all
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.scheduler import Job, Source
+from fedvault.transfers.windows import transfer_windows
 
 # Each forwarder connects to every holder.
 FORWARDER_COUNT, WINDOWS_IN_FLIGHT = 4, 6
@@ -109,21 +109,22 @@ class ForwardedUpload:
 
         runs = [[*run] for is_selected, run in groupby(geometry.stripes, is_forwarded) if is_selected]
         max_bytes = PIECE_BYTES // geometry.data_shards
-        windows = iter(
-            [item for run in runs for item in geometry.split_shard(range(run[0], run[-1] + 1), max_bytes)]
+        windows = (
+            item for run in runs for item in geometry.split_shard(range(run[0], run[-1] + 1), max_bytes)
         )
 
-        async def send_windows() -> None:
-            for stripes in windows:
-                start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
-                body = b"".join(
-                    [await self._read_range(index, start, end) for index in range(geometry.data_shards)]
-                )
-                job = Job(1, len(body), self._list_forwarders, wait_seconds=FORWARDING_SECONDS)
-                await self._transfers.fetch_one(job, partial(self._send_window, stripes, body))
+        async def send_window(stripes: range) -> None:
+            start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
+            body = b"".join(
+                [await self._read_range(index, start, end) for index in range(geometry.data_shards)]
+            )
+            job = Job(1, len(body), self._list_forwarders, wait_seconds=FORWARDING_SECONDS)
+            await self._transfers.fetch_one(job, partial(self._send_window, stripes, body))
 
         if runs:
             with suppress(FedvaultError):
-                await gather_all(send_windows() for _ in range(WINDOWS_IN_FLIGHT))
+                await transfer_windows(
+                    windows, geometry.plaintext_stripe_bytes, WINDOWS_IN_FLIGHT, send_window
+                )
             await self._open_uploads()
         return self._receipts

@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import math
 import os
 import secrets
 import tempfile
@@ -83,7 +84,7 @@ class PayloadDraft:
         # Of a payload in memory: the parts that the file lacks, and the one thread that uses the file.
         self._unspilled: list[tuple[range, memoryview]] = []
         self._writer: ThreadPoolExecutor | None = None
-        self._first_slice_time: float | None = None
+        self._spill_time = math.inf
 
     @classmethod
     def from_buffer(cls, buffer: memoryview) -> "PayloadDraft":
@@ -134,6 +135,7 @@ class PayloadDraft:
             raise IntegrityError(
                 f"{describe_blob(table.blob.header)} has {length} bytes, expected {self._length}"
             )
+        self._spill_time = min(self._spill_time, time.monotonic() + SPILL_SECONDS)
         if self._table is None or self._table.blob != table.blob:
             self.verified_slices.clear()
             self._table, self._unspilled = None, []
@@ -164,8 +166,7 @@ class PayloadDraft:
             _write_parts(self._open_storage(), parts)
         elif self._prefix:
             self._unspilled += parts
-            self._first_slice_time = self._first_slice_time or time.monotonic()
-            if time.monotonic() - self._first_slice_time >= SPILL_SECONDS:
+            if time.monotonic() >= self._spill_time:
                 self._run_in_writer(self._spill_parts, self._prefix, self._unspilled)
                 self._unspilled = []
         self.verified_slices.add(index)

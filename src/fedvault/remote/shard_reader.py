@@ -1,8 +1,6 @@
 """Reads of a blob from its holders."""
 
 import asyncio
-import math
-from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby
@@ -24,6 +22,7 @@ from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable, verify_shard, verify_table
 from fedvault.transfers.link_limit import TrafficClass
 from fedvault.transfers.scheduler import Job, Source
+from fedvault.transfers.windows import transfer_windows
 
 T = TypeVar("T")
 
@@ -31,8 +30,6 @@ TABLE_HEDGE_SECONDS = 0.3
 # A window is the stripes of one request to each holder. These are the most for its plaintext and a request.
 MAX_WINDOW_BYTES, MAX_REQUEST_BYTES = 12 * 2**20, 2**23
 WINDOWS_IN_FLIGHT = 4
-# A killed client loses its windows in flight, so one lasts about this long. They start at their least size.
-RESUMABLE_WINDOW_SECONDS, MIN_RESUMABLE_WINDOW_BYTES = 1.0, 3 * 2**20
 
 
 def get_endpoints(config: Config, holders: Sequence[int | None]) -> tuple[Endpoint | None, ...]:
@@ -259,25 +256,13 @@ class ShardReader:
         cipher = BlobCipher(self._consortium_id, header, content_key)
         geometry = cipher.geometry
 
-        async def read_missing_stripes() -> None:
-            min_count = math.ceil(MIN_RESUMABLE_WINDOW_BYTES / geometry.plaintext_stripe_bytes)
-            loop, max_count = (
-                asyncio.get_running_loop(),
-                min_count if draft.is_resumable else geometry.stripe_count,
+        async def read_window(stripes: range) -> None:
+            shards = await self.read_stripes(blob_source, stripes)
+            decode_stripes(
+                cipher, shards, lambda item: draft.get_outputs(item, geometry.locate_plaintext(item))
             )
-            while windows:
-                if len(stripes := windows.popleft()) > max_count:
-                    windows.appendleft(stripes[max_count:])
-                start_time, stripes = loop.time(), stripes[:max_count]
-                shards = await self.read_stripes(blob_source, stripes)
-                decode_stripes(
-                    cipher, shards, lambda item: draft.get_outputs(item, geometry.locate_plaintext(item))
-                )
-                for stripe in stripes:
-                    draft.keep_slice(stripe)
-                if draft.is_resumable:
-                    count = len(stripes) * RESUMABLE_WINDOW_SECONDS / max(loop.time() - start_time, 1e-3)
-                    max_count = max(math.ceil(count), min_count)
+            for stripe in stripes:
+                draft.keep_slice(stripe)
 
         if not isinstance(header.size, int):
             cipher.verify_fingerprint(table.hashes, fingerprint)
@@ -287,10 +272,14 @@ class ShardReader:
             for is_kept, run in groupby(geometry.stripes, draft.verified_slices.__contains__)
             if not is_kept
         ]
-        windows = deque(
-            item for run in runs for item in self.list_windows(header, range(run[0], run[-1] + 1))
+        windows = (item for run in runs for item in self.list_windows(header, range(run[0], run[-1] + 1)))
+        await transfer_windows(
+            windows,
+            geometry.plaintext_stripe_bytes,
+            WINDOWS_IN_FLIGHT,
+            read_window,
+            is_resumable=draft.is_resumable,
         )
-        await gather_all(read_missing_stripes() for _ in range(WINDOWS_IN_FLIGHT))
         if (
             isinstance(header.size, int)
             and compute_fingerprint(draft.get_payload(), header.size) != fingerprint

@@ -4,6 +4,8 @@ import asyncio
 import os
 import random
 import stat
+from itertools import chain, repeat
+from types import SimpleNamespace
 
 import pytest
 
@@ -17,6 +19,7 @@ from fedvault.runtime import spools
 from fedvault.runtime.buffers import BufferPool
 from fedvault.shards.fingerprints import compute_fingerprint
 from fedvault.shards.geometry import Geometry
+from tests.cluster.harness import wait_until
 from tests.support.consortium import create_genesis
 from tests.support.encoded_blobs import encode_blob
 from tests.support.pools import UnmeasuredPool
@@ -112,6 +115,16 @@ def test_fast_download_into_memory_writes_no_file(tmp_path, monkeypatch):
     )
     draft.close(keeps_file=False, waits=True)
     assert not list(tmp_path.iterdir())
+
+
+def test_download_whose_first_slices_arrive_late_and_together_has_a_file(tmp_path, monkeypatch):
+    times = chain([1.0], repeat(1.0 + payload_drafts.SPILL_SECONDS))
+    monkeypatch.setattr(payload_drafts, "time", SimpleNamespace(monotonic=lambda: next(times)))
+    with pytest.raises(UnavailableError):
+        fill_draft(draft := PayloadDraft(SHAPE.length, BufferPool(0), tmp_path / "model"), PAYLOADS[0], 1)
+    # A killed process does not close its draft.
+    wait_until(lambda: any(PAYLOADS[0][200:1200] in path.read_bytes() for path in tmp_path.iterdir()))
+    draft.close(keeps_file=False, waits=True)
 
 
 def test_change_of_a_large_payload_leaves_its_file_intact(tmp_path, monkeypatch):
