@@ -44,7 +44,7 @@ class LinkLimit:
         self.byte_rate = 0.0
         self._capacity = INITIAL_BYTE_RATE
         # The highest rate that this process has sustained.
-        self.peak_byte_rate = self._sustained_rate = 0.0
+        self.peak_byte_rate = self.sustained_rate = 0.0
         # Like the capacity, these are for a `share` of 1.
         self._limits = dict.fromkeys(TrafficClass, INITIAL_LIMIT_BYTES)
 
@@ -56,10 +56,10 @@ class LinkLimit:
 
     def record_delivery(self, byte_count: int, seconds: float) -> None:
         self.byte_rate = _move_towards(self.byte_rate, byte_count / seconds, seconds, RATE_SECONDS)
-        self._sustained_rate = _move_towards(
-            self._sustained_rate, byte_count / seconds, seconds, CAPACITY_SECONDS
+        self.sustained_rate = _move_towards(
+            self.sustained_rate, byte_count / seconds, seconds, CAPACITY_SECONDS
         )
-        self.peak_byte_rate = max(self.peak_byte_rate, self._sustained_rate)
+        self.peak_byte_rate = max(self.peak_byte_rate, self.sustained_rate)
 
     def adjust_limit(self, traffic_class: TrafficClass, queue_delay: float, seconds: float) -> None:
         """Account for `seconds` during which transfers of `traffic_class` waited for its limit."""

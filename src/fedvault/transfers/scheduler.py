@@ -251,7 +251,8 @@ class Scheduler:
         """Return the link's rate if it is slow, hides its queue and seems full, and otherwise infinity."""
         peak_rate = self.limit.peak_byte_rate
         is_known = len(self._delivering_peers) >= MIN_PEAK_PEER_COUNT
-        is_full = self.limit.byte_rate >= MIN_BUSY_FRACTION * peak_rate
+        # On a slow link, whole updates of this scheduler pass between two records of TLS or of a gateway.
+        is_full = max(self.limit.byte_rate, self.limit.sustained_rate) >= MIN_BUSY_FRACTION * peak_rate
         if is_known and is_full and peak_rate <= MAX_SLOW_BYTE_RATE and self._is_queue_hidden():
             return max(peak_rate, MIN_PEAK_BYTE_RATE)
         return math.inf
@@ -279,14 +280,14 @@ class Scheduler:
             transfer.backlog_bytes = max(transfer.backlog_bytes, backlog_bytes)
             if seconds < self._slack_seconds + job.wait_seconds:
                 return False
+            # No duplicate helps while the process's own backlog may explain the time, or even a silence.
+            if seconds < BACKLOG_FACTOR * transfer.backlog_bytes / peak_rate + self._slack_seconds:
+                return False
             typical_seconds = get_typical_seconds(job.byte_count)
             timeout = factor * (typical_seconds + self._slack_seconds) + job.wait_seconds
             stall_seconds = STALL_FACTOR * self._durations.get_past_seconds(job.byte_count)
             if silent_seconds >= min(timeout, max(MIN_STALL_SECONDS, stall_seconds) + job.wait_seconds):
                 return True
-            # No duplicate helps while the process's own backlog may explain the time.
-            if seconds < BACKLOG_FACTOR * transfer.backlog_bytes / peak_rate + self._slack_seconds:
-                return False
             # At its mean rate, a transfer that was spared has ended by twice the timeout. A liar's has not.
             is_overtaken = transfer.project_seconds(now) - seconds >= typical_seconds
             round_trip = min(self._link.get_round_trip(transfer.peer), MAX_EXCUSED_ROUND_TRIP_SECONDS)

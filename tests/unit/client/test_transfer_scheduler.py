@@ -120,6 +120,21 @@ def test_full_link_without_a_queue_delay_causes_no_duplicate():
     assert started_count == 80 and not any(queues.values())
 
 
+def test_bursts_and_a_connection_that_waits_on_a_full_slow_link_cause_no_duplicate():
+    """A gateway passes 0.5 MB/s in frames of 125 kB. Peer 0 gets its turn after the other 12."""
+    scheduler = Scheduler(link := Link(), 0.2, is_queue_hidden=lambda: True)
+    for index in range(13):
+        sources = [Source(0, create_peer(index)), Source(0, create_peer("spare"), cost=100)]
+        scheduler.add_job(Job(1, 125_000, lambda _, sources=sources: sources))
+    running = scheduler.poll(0.0).started
+    for step in range(1, 326):
+        if step % 25 == 0:
+            job, source = running.pop()
+            link.body_bytes[source.peer] += 125_000
+            scheduler.record_completion(job, source, step / 100)
+        assert not scheduler.poll(step / 100).started
+
+
 def test_transfer_that_a_duplicate_would_not_overtake_is_not_replaced():
     link, rates = Link(), [PART_BYTES / 0.9] + 13 * [PART_BYTES / 0.4]
     assert find_hedge_time(Scheduler(link, 0.2), link, create_read(), rates) is None
