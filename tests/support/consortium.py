@@ -148,6 +148,7 @@ def create_genesis(
     inspector_count=None,
     allows_erasure=False,
     column_count=4,
+    parity_shards=1,
 ):
     members = tuple(create_member(index) for index in range(member_count))
     min_updates = min_updates or 2 * thresholds.compute_fault_limit(member_count) + 1
@@ -164,7 +165,7 @@ def create_genesis(
         rounds=formats.RoundParameters(
             deadline_seconds, True, deadline_seconds / 20, min_updates, privacy=privacy
         ),
-        storage=formats.StorageParameters(Code(2, 1), 1, 1, 1800.0),
+        storage=formats.StorageParameters(Code(2, parity_shards), 1, parity_shards, 1800.0),
         group_keys=tuple(
             formats.GroupKey(
                 group,

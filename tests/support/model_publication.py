@@ -58,13 +58,13 @@ class Publication(Round, UnmeasuredPool):
         run_in_virtual_time(self.create_publisher().certify_model(self.table))
 
 
-def list_pull_requests(pull_seconds, progress_seconds=math.inf):
+def list_pull_requests(pull_seconds, progress_seconds=math.inf, **options):
     """Certify a model, and return the time and the shard index of each request for a pull.
 
     The first pull of shard i takes `pull_seconds[i]`, and a later one 1 s. The holders report new bytes until
     `progress_seconds`.
     """
-    current, requests = Publication(slice_count=200), []
+    current, requests = Publication(slice_count=200, **options), []
     current.uploads, call_node = Transfers(current, read_clock=read_loop_time), current.call
 
     async def pull_slowly(endpoint, request, reply_type, timeout, **options):

@@ -73,6 +73,11 @@ def test_holder_that_only_claims_progress_is_replaced_once_most_have_finished():
     assert index == 2 and 3 < time < 5
 
 
+def test_tolerated_liars_that_hold_most_shards_of_a_narrow_code_are_replaced():
+    requests = list_pull_requests([3, 3, *4 * [10**4]], member_count=12, parity_shards=4)
+    assert {index for time, index in requests if 3 < time < 5} == {2, 3, 4, 5}
+
+
 def test_holders_that_receive_nothing_are_replaced_although_most_are_unfinished():
     requests = list_pull_requests([1, 10**4, 10**4], progress_seconds=5)
     assert {index for time, index in requests if 5 < time < 20} == {1, 2}

@@ -37,10 +37,10 @@ class PullProgress:
     def is_excused(self, source: Source) -> bool:
         """While most pulls are unfinished, the aggregators' links limit them, and a duplicate only slows all.
 
-        The tolerated liars hold under half of the shards, so they cannot prolong that time.
+        The tolerated liars hold at most `parity_shards`, so the others end that time with `data_shards`.
         """
         return (
-            2 * len(self._stored_indexes) < self._geometry.shard_count
+            len(self._stored_indexes) < min(self._geometry.shard_count / 2, self._geometry.data_shards)
             and (progress_time := self._progress_times.get(source.peer)) is not None
             and asyncio.get_running_loop().time() < progress_time + STALL_SECONDS
         )
