@@ -5,6 +5,10 @@ has the erased fingerprint is deleted at once, because the ledger never certifie
 every file has a fingerprint, so a node also erases from its trash every uncertified upload of that member and
 task, up to the erasure's round. Outside the trash, a file with neither a fingerprint nor a sender is only
 reported: it may be a shard of another update, which a lost block has certified.
+
+The same update has another fingerprint under other masks, so every uncertified masked upload of that member
+and task is erased, up to the erasure's round. Its masks fit only the other updates of its own round, so no
+later round can use it, even if a lost block has certified it.
 """
 
 import asyncio
@@ -49,6 +53,13 @@ class UploadEraser:
     def _precedes_erasure(self, key: ShardKey, blob: Blob) -> bool:
         return key.round_number <= self._node.replica.erasure_rounds.get((key.task, blob.header.member), -1)
 
+    def _is_masked(self, blob: Blob) -> bool:
+        """A task can have plaintext rounds before its masked ones, so the blob's shape decides."""
+        if (head := self._node.replica.find_any_task(blob.header.task)) is None:
+            return False
+        definition = self._node.replica.genesis.get_definition(head.config)
+        return blob.header.size == definition.masked_shape != definition.update_shape
+
     async def _find_erased_upload(self, key: ShardKey, *, is_in_trash: bool = False) -> Blob | None:
         """Return the blob of the file `key` if it is uncertified, and an erasure deletes it."""
         node = self._node
@@ -61,10 +72,11 @@ class UploadEraser:
             )
         except DamagedShardError:
             return None
-        if fingerprint is None:
-            is_erased = self._precedes_erasure(key, blob) and self._has_round_ended(key)
-        else:
-            is_erased = (blob.header.member, fingerprint) in node.replica.erased_fingerprints
+        is_erased = (blob.header.member, fingerprint) in node.replica.erased_fingerprints or (
+            self._precedes_erasure(key, blob)
+            and self._has_round_ended(key)
+            and (fingerprint is None or self._is_masked(blob))
+        )
         if not (is_erased and consortium_id == node.consortium_id and await self._is_uncertified(blob)):
             return None
         if fingerprint is None and not is_in_trash and not node.database.count_sender_shards(key):
