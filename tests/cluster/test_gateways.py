@@ -14,6 +14,7 @@ from fedvault.network import routes
 from fedvault.network.gateway import UNPROVED_REASON
 from fedvault.network.streams import StreamTarget
 from fedvault.services.gateways import TargetIndex
+from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 
 
@@ -111,6 +112,20 @@ def test_doctor_names_the_gateway_that_fails_although_another_works(cluster):
     report = cluster.run_cli("doctor", "--gateway", f"{closed},{working}", home="member-01")
     (message,) = [item["message"] for item in report["findings"] if "gateway" in item["message"]]
     assert report["ok"] and message.startswith(f"no validator answers through the gateway {closed}")
+
+
+def test_doctor_of_a_suspended_member_reports_the_gateways_refusals_and_no_outage(create_cluster):
+    cluster = create_cluster()
+    execute_proposal(cluster, "--suspend", "member-03", "--reason", "test")
+    gateways = ",".join(get_address(cluster, f"member-0{index}-validator") for index in (0, 1))
+
+    def list_errors():
+        options = ("--home", cluster.get_home("member-03"), "--json", "--gateway", gateways)
+        findings = run_cli("doctor", *options, expected_status=None).json["findings"]
+        return [item for item in findings if item["level"] == "error"]
+
+    (error,) = wait_until(list_errors)
+    assert error["condition"] == "access_refused" and error["message"].count("suspended") == 2
 
 
 def test_malformed_gateway_is_refused(cluster):

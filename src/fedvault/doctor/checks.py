@@ -10,7 +10,7 @@ from pathlib import Path
 from fedvault.adapters.base_model import get_base_digest, get_base_name
 from fedvault.client.api import Client
 from fedvault.client.session import Session, list_connection_key_names
-from fedvault.doctor.gateway_checks import check_gateways
+from fedvault.doctor.gateway_checks import check_gateway_access, check_gateways
 from fedvault.doctor.host_checks import HostWarning, check_congestion_control, check_host, check_own_addresses
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Member
@@ -234,6 +234,7 @@ def _list_passed_checks(observation: Observation, findings: Sequence[Finding]) -
 async def _check_consortium(session: Session, timeout: float, acknowledges: bool) -> list[Finding]:
     observation = await Observer(session, timeout / 4, count_timeout=timeout / 2).get_observation()
     head, findings = observation.head, assess_observation(observation).list_findings()
+    findings += check_gateway_access(session)
     findings += map(_create_host_finding, check_congestion_control(observation.own_probes))
     own_addresses = [probe.server.endpoint.address for probe in observation.own_probes]
     resolver = Resolver(limits=Limits(lookup_timeout=timeout / 4))

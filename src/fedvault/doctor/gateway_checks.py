@@ -1,12 +1,24 @@
 """The check of each gateway by itself. A client that has several hides the failure of one."""
 
+from collections.abc import Iterator
+
+from fedvault.audit.record_descriptions import quote_text
 from fedvault.client.session import Session
 from fedvault.doctor.host_checks import HostWarning
 from fedvault.formats.config import Config
 from fedvault.formats.thresholds import compute_fault_limit
+from fedvault.monitor.conditions import Condition, Finding
 from fedvault.network.tunnels import Gateways
 from fedvault.remote.status_probes import list_servers, probe_servers
 from fedvault.runtime.tasks import gather_all
+
+
+def check_gateway_access(session: Session) -> Iterator[Finding]:
+    """Yield an error if every gateway has refused the home's key. No server can then confirm the cause."""
+    if session.gateways and (refusals := session.gateways.get_refusals()):
+        claims = "; ".join(f"{address} claims {quote_text(text)}" for address, text in refusals.items())
+        fix = "Ask another member for `fedvault governance status`, or name another gateway"
+        yield Condition.ACCESS_REFUSED.create_finding(None, f"every gateway refuses this home: {claims}", fix)
 
 
 async def check_gateways(session: Session, config: Config, timeout: float) -> list[HostWarning]:

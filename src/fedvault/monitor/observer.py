@@ -5,7 +5,7 @@ import math
 import os
 import time
 from collections import Counter
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import TypeVar
@@ -74,6 +74,14 @@ def _add_refusal(observation: Observation, unverified_probes: Sequence[Probe]) -
         f"{len(errors)} of the {validator_count} validators that this home knows refuse its key ({cause}), "
         "so its addresses and keys of the servers may be outdated"
     )
+    return replace(observation, errors=observation.errors | {"access": message})
+
+
+def _add_gateway_refusal(observation: Observation, refusals: Mapping[str, str]) -> Observation:
+    """Gateways are not trusted, so their refusals set no `refusal`. They only explain the failed probes."""
+    if not refusals:
+        return observation
+    message = f"every gateway refuses this home's key: {', '.join(refusals)}"
     return replace(observation, errors=observation.errors | {"access": message})
 
 
@@ -246,6 +254,8 @@ class Observer:
         if not has_quorum:
             probes = await self._probe(list_servers(head.config))
             observation = replace(observation, probes=probes, errors=errors)
+            if gateways := self.session.gateways:
+                observation = _add_gateway_refusal(observation, gateways.get_refusals())
             return _add_refusal(observation, await self._probe_rekeyed_validators(probes))
         (
             (probes, blobs),
