@@ -131,6 +131,25 @@ def test_supervisor_restarts_a_server_starts_a_new_node_and_stops_them_all(creat
         assert sum(entry["message"] == "stopped" for entry in running.read_entries()) == len(pids) + 1
 
 
+def test_paused_front_ends_with_its_supervisor(create_cluster, tmp_path):
+    cluster = create_cluster(start=False)
+    directory = link_data_directories(cluster, tmp_path / "data")
+    with run_supervisor(cluster.get_home(MEMBER), directory) as running:
+
+        def list_attachments():
+            return [item["message"] for item in running.read_entries() if "attached to" in item["message"]]
+
+        wait_until(lambda: len(list_attachments()) == len(cluster.list_names(member=MEMBER)))
+        os.kill(pid := int(list_attachments()[0].rpartition("=")[2]), signal.SIGSTOP)
+        try:
+            running.process.terminate()
+            assert running.process.wait(TIMEOUT) == 0
+            wait_until(lambda: not is_running(pid))
+        finally:
+            if is_running(pid):
+                os.kill(pid, signal.SIGCONT)
+
+
 def test_servers_end_with_a_killed_supervisor(create_cluster, tmp_path):
     cluster = create_cluster(start=False)
     with run_supervisor(

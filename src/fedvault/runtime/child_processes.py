@@ -5,6 +5,7 @@ import os
 import signal
 import sys
 from collections.abc import Sequence
+from contextlib import suppress
 
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 
@@ -17,6 +18,17 @@ def _set_process_option(option: int, value: int) -> None:
 def adopt_orphans() -> None:
     """Become the parent of each descendant whose own parent exits."""
     _set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def list_children() -> list[int]:
+    """Return the pids of this process's children, including the adopted orphans."""
+    pids = []
+    for name in filter(str.isdigit, os.listdir("/proc")):
+        # The kernel answers ECHILD for any other process, and WNOWAIT reaps none.
+        with suppress(ChildProcessError):
+            os.waitid(os.P_PID, int(name), os.WEXITED | os.WNOHANG | os.WNOWAIT)
+            pids.append(int(name))
+    return pids
 
 
 def spawn_child(command: Sequence[str]) -> int:

@@ -146,7 +146,8 @@ class Supervisor:
         logger.info("stopping")
         for pid in self._list_pids():
             os.kill(pid, signal.SIGTERM)
-            # A paused process handles SIGTERM only once it continues.
+        # A paused server handles SIGTERM only once it continues, and a paused front would keep the port.
+        for pid in {*self._list_pids(), *child_processes.list_children()}:
             os.kill(pid, signal.SIGCONT)
         self._wait_until(lambda: not self._list_pids(), STOP_GRACE_SECONDS)
         for pid in self._list_pids():
