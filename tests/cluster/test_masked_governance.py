@@ -132,6 +132,11 @@ def test_rounds_continue_while_the_only_inspector_changes_its_keys_and_address(c
         assert [rule["direction"] for rule in rules if rule["port"] == port] == directions
     check_masked_round(cluster)
 
+    cluster.run_cli(
+        "governance", "set-address", "all", address := f"127.0.0.1:{cluster.spare_ports[1]}", home=name
+    )
+    assert read_head(cluster).config.active_inspectors[name].endpoint.address == address
+
 
 def test_trainer_that_rotates_its_decryption_key_in_mid_round_masks_with_the_pinned_one(create_cluster):
     cluster = create_cluster(aggregation=MASKED)

@@ -26,6 +26,7 @@ from fedvault.ledger.config_rules import check_name
 from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
 from fedvault.ledger.governance_changes import (
     AGGREGATOR_DECRYPTION_KEY_NAME,
+    INSPECTOR_KEY_NAME,
     MONITOR_KEY_NAME,
     Organization,
     get_endpoints,
@@ -202,6 +203,8 @@ async def set_address(session: Session, process: str, address: str) -> int:
         nodes = entry.storage_nodes if isinstance(entry, Member) else ()
         lost_names = {node.name for node in nodes if node.state == "lost"}
         names = [name for name in get_endpoints(entry) if f"{entry.name}-{name}" not in lost_names]
+        if entry.name in session.ledger.head.config.active_inspectors:
+            names = list(dict.fromkeys([*names, INSPECTOR_KEY_NAME]))
         if not names:
             raise InvalidInputError(f"{entry.name!r} has no server whose address it can change")
         return await submit_edits(session, entry, [formats.SetAddress(name, address) for name in names])
