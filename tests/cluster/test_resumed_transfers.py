@@ -25,6 +25,15 @@ def test_upload_continues_after_resets_and_a_restart(create_cluster, tmp_path, s
     assert second_bytes < 2.4 * length
 
 
+def test_submission_downloads_no_parent_that_its_directory_has(create_cluster, tmp_path):
+    cluster = create_cluster(layout=write_sliced_layout(tmp_path, 8), aggregation={"privacy": "masked"})
+    cluster.run_cli("model", "get", "--output", tmp_path / "parent", home="member-01")
+    write_update(cluster, tmp_path / "update")
+    cluster.run_cli("submit", tmp_path / "update", "--parent", tmp_path / "parent", home="member-02")
+    # The home keeps every parent that it downloads.
+    assert not (cluster.get_home("member-02") / "cache" / "models").exists()
+
+
 def test_download_continues_after_resets_and_a_restart(create_cluster, tmp_path):
     """The payload is above the size that a client keeps in memory."""
     cluster = create_cluster(layout=write_sliced_layout(tmp_path, 1100), aggregation={"privacy": "masked"})

@@ -1,7 +1,7 @@
 """Reads the adapter and the parent that a caller submits. A large one is never whole in memory."""
 
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 from msgspec.structs import replace
 
@@ -32,9 +32,19 @@ def read_parent(
         fingerprint, payload = bytes.fromhex(parent.fingerprint), spools.open_spool(parent.payload)
         is_unchanged = read_fingerprint(payload, parent.blob_size or definition.model_shape) == fingerprint
         return (fingerprint,), payload if is_unchanged else None
-    if saved_fingerprint := read_saved_fingerprint(parent, definition.spec):
-        return (saved_fingerprint,), None
-    payload = reader = open_payload(parent, replace(definition.spec, dtype="float32"))
+    if (saved_fingerprint := read_saved_fingerprint(parent, definition.spec)) is None:
+        return _read_parent_values(session, parent)
+    if definition.spec.dtype == "float32":
+        with suppress(InvalidInputError):
+            fingerprints, payload = _read_parent_values(session, parent)
+            if saved_fingerprint in fingerprints:
+                return (saved_fingerprint,), payload
+    return (saved_fingerprint,), None
+
+
+def _read_parent_values(session: Session, parent: Adapter) -> tuple[tuple[bytes, ...], PayloadBytes]:
+    payload: PayloadBytes
+    payload = reader = open_payload(parent, replace(session.definition.spec, dtype="float32"))
     if len(reader) <= spools.MAX_MEMORY_BYTES:
         payload = reader.read_payload(session.buffers.allocate(len(reader)))
     earlier = list_version_1_fingerprints(session.genesis, payload)
