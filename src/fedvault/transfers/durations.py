@@ -68,6 +68,10 @@ class Durations:
         if len(self._samples) > MAX_SAMPLE_COUNT:
             del self._samples[next(iter(self._samples))]
 
+    def count_completions(self, start_time: float) -> int:
+        """Return the number of peers that have completed a transfer after `start_time`."""
+        return sum(sample.end_time > start_time for sample in self._samples.values())
+
     def refresh_medians(self) -> None:
         """Include the latest completions in `get_past_seconds` and `compute_slowness`."""
         self._past_seconds.clear()

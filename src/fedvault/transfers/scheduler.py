@@ -12,7 +12,7 @@ from functools import cache
 from typing import NamedTuple, Protocol
 
 from fedvault.formats.config import Endpoint
-from fedvault.transfers.durations import Durations, Transfer
+from fedvault.transfers.durations import INITIAL_SECONDS, TAIL_FRACTION, Durations, Transfer
 from fedvault.transfers.link_limit import TARGET_DELAY_SECONDS, LinkLimit, TrafficClass
 from fedvault.transfers.peer_health import PeerHealth
 
@@ -257,6 +257,15 @@ class Scheduler:
             return max(peak_rate, MIN_PEAK_BYTE_RATE)
         return math.inf
 
+    def _is_tail_on_idle_link(self, running: list[Transfer]) -> bool:
+        """Return whether only a few transfers are left, and leave the link idle. A proxy hides the link."""
+        completed_count = self._durations.count_completions(min(item.start_time for item in running))
+        return (
+            len(running) < TAIL_FRACTION * (len(running) + completed_count)
+            and self.limit.sustained_rate < MIN_BUSY_FRACTION * self.limit.peak_byte_rate
+            and not self._is_queue_hidden()
+        )
+
     def _list_late_transfers(self, is_link_full: bool, now: float) -> list[tuple[Job, Transfer]]:
         running = [
             (job, source, transfer)
@@ -266,6 +275,7 @@ class Scheduler:
         ]
         backlog_bytes, peak_rate = self.outstanding_bytes.total(), self._find_slow_link_rate()
         factor = 1.0 if self._limited_class is None else BUSY_LATE_FACTOR
+        is_link_idle = bool(running) and self._is_tail_on_idle_link([item[2] for item in running])
 
         @cache
         def get_typical_seconds(byte_count: int) -> float:
@@ -288,8 +298,14 @@ class Scheduler:
             stall_seconds = STALL_FACTOR * self._durations.get_past_seconds(job.byte_count)
             if silent_seconds >= min(timeout, max(MIN_STALL_SECONDS, stall_seconds) + job.wait_seconds):
                 return True
+            remaining_seconds = transfer.project_seconds(now) - seconds
+            # The others' durations are those of a full link, which a duplicate would no longer share.
+            if is_link_idle and job.uses_link and seconds >= typical_seconds and not transfer.is_replacement:
+                link_seconds = len(running) * job.byte_count / self.limit.peak_byte_rate
+                if remaining_seconds >= INITIAL_SECONDS + self._slack_seconds + BACKLOG_FACTOR * link_seconds:
+                    return True
             # At its mean rate, a transfer that was spared has ended by twice the timeout. A liar's has not.
-            is_overtaken = transfer.project_seconds(now) - seconds >= typical_seconds
+            is_overtaken = remaining_seconds >= typical_seconds
             round_trip = min(self._link.get_round_trip(transfer.peer), MAX_EXCUSED_ROUND_TRIP_SECONDS)
             return seconds >= (timeout if is_overtaken else 2 * timeout) + job.slack_round_trips * round_trip
 

@@ -135,6 +135,15 @@ def test_bursts_and_a_connection_that_waits_on_a_full_slow_link_cause_no_duplica
         assert not scheduler.poll(step / 100).started
 
 
+@pytest.mark.parametrize(("slow_seconds", "is_hedged"), [(5.2, False), (7.5, True)])
+def test_last_transfer_is_compared_with_a_duplicate_on_the_idle_link(slow_seconds, is_hedged):
+    """The other 13 share the link for 4 s, so one alone would take 0.3 s."""
+    sources = [Source(part, create_peer(part)) for part in range(15)]
+    link, rates = Link(), [PART_BYTES / slow_seconds] + 14 * [PART_BYTES / 4]
+    seconds = find_hedge_time(Scheduler(link, 0.5), link, Job(14, PART_BYTES, lambda _: sources), rates)
+    assert 4 < seconds < 5 if is_hedged else seconds is None
+
+
 def test_transfer_that_a_duplicate_would_not_overtake_is_not_replaced():
     link, rates = Link(), [PART_BYTES / 0.9] + 13 * [PART_BYTES / 0.4]
     assert find_hedge_time(Scheduler(link, 0.2), link, create_read(), rates) is None
