@@ -44,3 +44,18 @@ differences below 1.5 s in a burst mean nothing here, and neither does the ratio
 | That with an 8-bit delta | 1.08, 1.13, 1.29, 1.06 | |
 
 [2381](2381-the-certificate-still-follows-the-shards.md) has the decision that followed.
+
+## The large consortium's first masked burst
+
+e428b852 ran on 104 jumbo machines: 40 members with 4 cores, three inspectors with 8, and 60 trainers with 2 cores and 100 Mbit/s, each through two gateways of its region.
+It is one round, the first of its run, with 168M values. The model was checked. I lost the hosts' samples, so there is no table of their activity.
+
+| Seconds after the start | First | Median | Last |
+| --- | --- | --- | --- |
+| Saved | | 74 | 100 |
+| Aggregators have read | 113 | 121 | **196** |
+| Attested; certified | | 203; 208 | |
+| Members hold the model | 208 | 229 | **236** |
+
+The goal is 120 s, and the trainers' links need 81. Release 0.3 took 187 s in plaintext. Clients used 3,081 CPU seconds, nodes 3,328, aggregators 3,963, inspectors 2,497 and validators 295.
+The data disks had 8 GiB, and 23 aggregators filled theirs with input slices, so their reads failed and were repeated. The last inspections waited 30 to 40 s for a core.
