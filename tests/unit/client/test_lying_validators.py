@@ -21,7 +21,7 @@ class LyingValidators:
         self._lying_keys = {config.validator_endpoints[name].public_key for name in liars}
         self._lie, self._answer = lie, answer
 
-    async def call(self, endpoint, request, response_type, timeout, min_message_rate):
+    async def call(self, endpoint, request, response_type, timeout, min_message_rate, server_name=None):
         await asyncio.sleep(REPLY_SECONDS)
         if endpoint.public_key in self._lying_keys:
             return self._lie(request)

@@ -38,7 +38,7 @@ class Validators(UnmeasuredPool):
         self.request_counts, self.faulty_count, self.answer_faultily = Counter(), 0, None
         self.client = LedgerClient(consortium.genesis, self, "auditor-0")
 
-    async def call(self, endpoint, request, response_type, timeout, min_message_rate):
+    async def call(self, endpoint, request, response_type, timeout, min_message_rate, server_name=None):
         if endpoint not in self.endpoints:
             raise UnavailableError("the validator has moved")
         index = self.endpoints.index(endpoint)

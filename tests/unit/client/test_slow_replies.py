@@ -40,7 +40,9 @@ class SharedLink(UnmeasuredPool):
     def is_receiving_message(self, endpoint):
         return endpoint in self.faulty or self.received_bytes[endpoint] < self.requested_bytes[endpoint]
 
-    async def call(self, endpoint, request, response_type, timeout, min_message_rate=math.inf):
+    async def call(
+        self, endpoint, request, response_type, timeout, min_message_rate=math.inf, server_name=None
+    ):
         if isinstance(request, requests.GetHead):
             return None
         if len(self.faulty) < self.faulty_count or endpoint in self.faulty:
