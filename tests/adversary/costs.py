@@ -8,7 +8,8 @@ The rows of the table in docs/limits.md consist of:
   counted: up to 32 for each slot where the caps leave no other member one.
 - Disk for its updates: 1 certified and 4 uncertified shards a round.
 - Disk for models: only as an aggregator: all 14 shards of each attested model, of which 13 are collected.
-- Disk for repaired shards: 256 shards at a time, of moves that are due and that it may commit.
+- Disk for repaired shards: 256 shards at a time, of moves that are due and that it may commit, and 64
+  copies of shards of its updates that fail a parity check.
 - Memory for connections: 64 MiB of messages and one reply more, 256 connections of 0.7 MiB, and 4096 calls of
   10 KiB.
 - Memory for decoding: briefly, 32 times those 64 MiB.
@@ -29,6 +30,7 @@ from fedvault.formats.statements import MAX_MEMBER_COUNT
 from fedvault.network.limits import DECODED_SIZE_FACTOR, DEFAULT_LIMITS, MAX_MESSAGE_BYTES
 from fedvault.services.aggregator.retained_stripes import MAX_REPLIES_PER_PEER
 from fedvault.services.storage import reads, uploads
+from fedvault.services.storage.collector import MAX_RETAINED_SHARDS_PER_SENDER
 from fedvault.services.storage.shard_files import compute_file_size
 from fedvault.shards.geometry import Geometry
 
@@ -50,8 +52,8 @@ def compute_disk_costs(largest_header, round_count):
     file_counts = {
         "Disk for its updates": round_count * (uploads.MAX_UNCERTIFIED_SHARDS_PER_MEMBER + 1),
         "Disk for models": round_count * largest_header.code.shard_count,
-        # A node keeps one repaired copy of the member's own shard of each update that fails a parity check.
-        "Disk for repaired shards": uploads.MAX_UNCOMMITTED_SHARDS_PER_MEMBER + round_count,
+        "Disk for repaired shards": uploads.MAX_UNCOMMITTED_SHARDS_PER_MEMBER
+        + MAX_RETAINED_SHARDS_PER_SENDER,
     }
     return {subject: count * compute_file_size(largest_header) for subject, count in file_counts.items()}
 

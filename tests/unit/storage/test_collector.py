@@ -49,3 +49,34 @@ def test_shard_with_a_receipt_for_a_later_generation_is_kept_or_restored(tmp_pat
     assert node.replica.is_assigned((1, "member-01"), key)
     assert node.files.get_path(key).exists() == bool(sender)
     assert sender or key in [item.key for item in node.database.list_repair_queue(None) if item.is_damaged]
+
+
+def test_copies_of_one_members_invalid_blobs_are_bounded_and_displace_no_other_members(tmp_path, monkeypatch):
+    """No holder proves its shard, and no group passes a parity check. Each move has stayed uncommitted."""
+    consortium, node = Consortium(4), create_node(tmp_path, round_number=0)
+    ledger, entries = consortium.create_ledger(), []
+    for round_number in range(1, 7):
+        for member in ledger.head.config.trainers:
+            consortium.commit(ledger, create_update_on_nodes(consortium, ledger.head, member, [2, 4, 6]))
+        consortium.commit(ledger, consortium.create_close(ledger.head))
+        consortium.commit(ledger, consortium.create_model(ledger.head))
+        entries.append(get_entry(ledger, round_number, "member-01"))
+    entries.append(get_entry(ledger, 6, "member-03"))
+    for state in ("draining", "active"):
+        consortium.commit(ledger, create_state_record(consortium, ledger.head, 2, state))
+    node.replica.apply_blocks(list_committed_blocks(ledger, 1))
+    paths = []
+    for entry in entries:
+        paths.append(node.files.get_path(key := ShardKey.from_blob(entry.blob, 0, 1)))
+        paths[-1].parent.mkdir(exist_ok=True)
+        paths[-1].touch()
+        node.database.add_unassigned(key, 1, "member-02 (repair)", 0)
+        node.database.put_unassigned_entry(entry)
+    monkeypatch.setattr(collector, "MAX_RETAINED_SHARDS_PER_SENDER", 3)
+    monkeypatch.setattr(collector, "verify_copy", mock.AsyncMock(return_value=False))
+    monkeypatch.setattr(collector, "find_confirming_holders", mock.AsyncMock(return_value=[4, 6]))
+    monkeypatch.setattr(collector, "run_parity_check", mock.AsyncMock(return_value={}))
+    for _ in range(2):
+        asyncio.run(collector.Collector(node).collect_garbage())
+        assert sum(path.exists() for path in paths[:-1]) == 3 and paths[-1].exists()
+    assert node.database.list_sender_shards("member-02 (repair)", 0) == []

@@ -285,9 +285,9 @@ class AssignmentDatabase(DatabaseFile):
         query = "INSERT INTO unassigned VALUES (?, ?, ?, ?, ?, ?, NULL, ?) ON CONFLICT DO NOTHING"
         self.execute(query, (*key, size, sender, check_at))
 
-    def clear_sender(self, key: ShardKey) -> None:
-        """Stop counting the file against the limits of its sender."""
-        self.execute(f"UPDATE unassigned SET sender = NULL WHERE {_KEY}", key)
+    def replace_sender(self, key: ShardKey, sender: str) -> None:
+        """Count the file against the limits of `sender` instead. A file without a sender gets none."""
+        self.execute(f"UPDATE unassigned SET sender = ? WHERE sender IS NOT NULL AND {_KEY}", (sender, *key))
 
     def put_unassigned_entry(self, entry: BlobEntry) -> None:
         """Record the blob's new entry with its files. After a move, that also makes them due for a check."""

@@ -108,10 +108,11 @@ class Collector:
         proven_count = sum(results.get(node_id, False) for node_id in sources)
         if proven_count >= code.data_shards and proven_count > code.parity_shards:
             return True
-        # One member's invalid blobs must not use up the correct repairers' limits. It can have each of its
-        # shards rebuilt many times, so only one generation stays.
-        self._database.clear_sender(key)
-        return await self._has_later_copy(key, entry)
+        # The blob is invalid, or at least `parity_shards` holders are faulty. Only with more of them does it
+        # need this file, so the blob's own sender has a quota of such files, and correct repairers keep theirs.
+        self._database.replace_sender(key, f"{entry.blob.header.member} (unproven)")
+        is_above_quota = self._database.count_sender_shards(key) > MAX_RETAINED_SHARDS_PER_SENDER
+        return is_above_quota or await self._has_later_copy(key, entry)
 
     async def _has_later_copy(self, key: ShardKey, entry: BlobEntry) -> bool:
         """Return whether this node has an intact file of the same shard with a higher generation."""
