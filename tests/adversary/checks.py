@@ -7,7 +7,7 @@ import numpy as np
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import list_holders
 from fedvault.formats.config import DEFAULT_TASK, GroupKey, KeyId
-from fedvault.formats.repair import NodeLossRecord
+from fedvault.formats.repair import NodeLossRecord, ShardLossRecord
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.state import State
 from fedvault.home.directory import Home
@@ -210,6 +210,9 @@ class Checker:
         for record in self.records:
             if isinstance(record, NodeLossRecord):
                 require(self.view.is_own_node(record.claim.node_id), f"accusations: {record.claim} committed")
+            elif isinstance(record, ShardLossRecord):
+                holder = record.claim.entry.holders[record.claim.shard_index]
+                require(self.view.is_own_node(holder), f"accusations: {record.claim} committed")
 
     def check_servers(self, stopped_names=()):
         for name in (process.name for process in self.honest_processes):

@@ -4,8 +4,8 @@ The rows of the table in docs/limits.md consist of:
 
 - Ledger: every budget, and the honest records that it provokes. 90% is configs, which its 128 nodes grow to
   95 kB each.
-- Ledger for relocations: 5 moves off its nodes for each of the day's blobs, each in its own block. Not
-  counted: up to 32 for each slot where the caps leave no other member one.
+- Ledger for relocations: 5 moves off its nodes for each of the day's blobs, each in its own block, and
+  the last by the validators. Not counted: up to 32 for each slot where the caps leave no other member one.
 - Disk for its updates: 1 certified and 4 uncertified shards a round.
 - Disk for models: only as an aggregator: all 14 shards of each attested model, of which 13 are collected.
 - Disk for repaired shards: 256 shards at a time, of moves that are due and that it may commit, and 64

@@ -1,6 +1,7 @@
 """An in-memory ledger on which one member spends every budget in the most expensive way that is known."""
 
 from contextlib import suppress
+from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -16,7 +17,6 @@ from fedvault.ledger import budgets
 from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
 from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
 from fedvault.ledger.governance_checks import MAX_PROPOSAL_BYTES, MAX_REGISTERED_NODES_PER_MEMBER
-from fedvault.ledger.node_states import compute_reinstatement_time
 from fedvault.ledger.readers import list_entitled_readers, list_readers, list_round_recipients
 from fedvault.ledger.repair import MAX_DEPARTURES_PER_SLOT
 from fedvault.ledger.restarts import create_restart_record
@@ -128,7 +128,7 @@ class ExpensiveMember:
                 self._build_and_commit(repair.create_loss_record, node_id, time_ms=self._time_ms)
 
     def _spend_config_changes(self):
-        """A reinstatement stores two configs, and resets the node's wait. A rotation keeps one charge."""
+        """A reinstatement stores two configs. A rotation keeps one charge."""
 
         def rank_node(node_id):
             node = self._head.config.nodes[node_id]
@@ -140,11 +140,13 @@ class ExpensiveMember:
             self._build_and_commit(repair.create_loss_record, node_id, time_ms=self._time_ms)
 
     def _spend_node_changes(self):
-        """Each node reinstates itself as soon as it may. The validators' next declaration is free."""
+        """Each node reinstates itself whenever its budget allows, and the validators declare it again."""
         for node_id in self._list_node_ids("lost"):
             node, time_ms = self._head.config.nodes[node_id], self._time_ms
-            is_due = 1000 * compute_reinstatement_time(self._head.config, node) <= time_ms
-            if is_due and self.get_balance(budgets.NODE_CHANGES, node.name):
+            is_due = (
+                time_ms >= node.loss_history.changed_ms + 1000 * self._head.config.storage.lost_after_seconds
+            )
+            if is_due and self.get_balance(budgets.NODE_CHANGES, node.name) >= 2:
                 self._build_and_commit(repair.create_own_state_record, node_id, "active", time_ms)
                 self._build_and_commit(repair.create_loss_record, node_id, time_ms=time_ms)
 
@@ -291,8 +293,7 @@ class ExpensiveMember:
         """Return the bytes that moving the last round's shards through the member's nodes adds."""
         first_index, round_number = self._head.state.record_count, self._head.state.round.number - 1
         route = self._list_node_ids("active")[: MAX_DEPARTURES_PER_SLOT + 1]
-        honest_node_id = self._head.config.members[CODE.shard_count].storage_nodes[0].node_id
-        for source, target in zip(route, [*route[1:], honest_node_id], strict=True):
+        for source, target in pairwise(route):
             # `run_rounds` counts a loss for each config change already.
             self._consortium.commit(
                 self.ledger, repair.create_loss_record(self._consortium, self._head, source)
@@ -301,4 +302,9 @@ class ExpensiveMember:
                 entry = repair.get_entry(self.ledger, round_number, member)
                 move = repair.create_move(self._consortium, self._head, entry, 0, target)
                 self._build_and_commit(repair.create_relocation_record, entry, move)
+        # The validators' move has the larger record, and always ends at another member.
+        for member in (MODEL_MEMBER, *self._head.config.active_members):
+            self._build_and_commit(
+                repair.create_shard_loss_record, repair.get_entry(self.ledger, round_number, member), 0
+            )
         return self._take_byte_count(self._head.state.record_count - first_index)

@@ -31,7 +31,6 @@ NODE_REQUEST_TYPES = (
     storage.StoreRepairedShard,
     storage.RebuildShard,
     storage.ReadForRebuild,
-    storage.GetRebuildFailure,
     storage.ChallengeShard,
     storage.ChallengeParity,
     storage.ReportNode,
@@ -112,7 +111,7 @@ class Sender:
                 ]
             case PullModelShard():
                 return [view.select_pulling_node(message)]
-            case storage.RebuildShard(blob) | storage.ChallengeParity(blob) | storage.GetRebuildFailure(blob):
+            case storage.RebuildShard(blob) | storage.ChallengeParity(blob):
                 return [view.find_holder(blob, is_own=False)]
             case storage.StoreRepairedShard(claim) if claim.shard_index < len(view.list_holders(claim.blob)):
                 nodes = view.list_honest_nodes()

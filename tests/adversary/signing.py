@@ -163,6 +163,8 @@ class Signer:
                 return self._sign_timed_votes(value, Tag.CLOSE, epoch, round_id, is_complete)
             case repair.ExpiringNodeLossRecord(claim):
                 return self._sign_timed_votes(value, Tag.NODE_LOSS, (claim, value.period))
+            case repair.ShardLossRecord(claim):
+                return self._sign_timed_votes(value, Tag.SHARD_LOSS, (claim, value.period))
             case repair.TimedNodeLossRecord(claim):
                 return self._sign_timed_votes(value, Tag.NODE_LOSS, claim)
             case round_records.CloseRecord(round_number, epoch, is_complete):

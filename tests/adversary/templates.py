@@ -243,28 +243,40 @@ class Templates:
             repair.NodeStateChange(node.node_id, state, node.reinstatement_count), 0
         )
 
-    def _select_timed_votes(self, request_type, reply_type, default):
+    def _select_timed_votes(self, request_type, default, get_value):
         """Return `default` or a value that validators have signed, with their signatures and their times."""
         names, votes = [member.name for member in self._view.config.validators], defaultdict(dict)
         for member, request, reply in self._replies[request_type]:
-            if vote := decode_typed(reply, reply_type):
-                votes[getattr(vote, "claim", None) or request.change][names.index(member)] = vote
+            if (vote := decode_typed(reply, storage.TimedVote | None)) and (value := get_value(request)):
+                votes[value][names.index(member)] = vote
         value = self._choice([default, *votes])
         signatures = {index: vote.signature for index, vote in votes[value].items()}
         times_ms = tuple(votes[value][index].time_ms for index in sorted(signatures))
         return value, statements.ValidatorSignatures.from_mapping(signatures), times_ms or (0,)
 
     def create_loss_record(self) -> repair.ExpiringNodeLossRecord:
-        node = self._choice(list(self._view.config.nodes.values()))
-        claim = repair.LossClaim(node.node_id, self._view.state.epoch, node.reinstatement_count)
-        return repair.ExpiringNodeLossRecord(
-            *self._select_timed_votes(storage.ReportNode, storage.LossVote | None, claim),
-            self._view.state.period,
+        nodes, state = self._view.config.nodes, self._view.state
+
+        def create_claim(node_id):
+            return repair.LossClaim(node_id, state.epoch, nodes[node_id].reinstatement_count)
+
+        votes = self._select_timed_votes(
+            storage.ReportNode,
+            create_claim(self._choice(list(nodes))),
+            lambda report: None if report.blob else create_claim(report.node_id),
         )
+        return repair.ExpiringNodeLossRecord(*votes, state.period)
+
+    def create_shard_loss_record(self) -> repair.ShardLossRecord:
+        """The votes are those against any shard."""
+        entry, state = self._select_entry(lambda item: item.holders), self._view.state
+        claim = repair.ShardLossClaim(entry, self._choice(range(len(entry.holders)) or [0]), state.epoch)
+        votes = self._select_timed_votes(storage.ReportNode, claim, lambda report: report.blob and claim)
+        return repair.ShardLossRecord(*votes, state.period)
 
     def create_own_state_record(self) -> repair.OwnNodeStateRecord:
         default = self.create_dating_request().change
-        change, *votes = self._select_timed_votes(storage.DateNodeChange, storage.TimedVote, default)
+        change, *votes = self._select_timed_votes(storage.DateNodeChange, default, lambda item: item.change)
         return repair.OwnNodeStateRecord(change, UNSIGNED, *votes)
 
     def create_empty_start(self) -> repair.EmptyStartRecord:
@@ -403,10 +415,6 @@ class Templates:
         return storage.ChallengeShard(
             read.blob, read.shard_index, read.first_stripe, read.stripe_count, self._generator.randbytes(32)
         )
-
-    def create_rebuild_failure_query(self) -> storage.GetRebuildFailure:
-        read = self.create_read()
-        return storage.GetRebuildFailure(read.blob, read.shard_index)
 
     def create_parity_challenge(self) -> storage.ChallengeParity:
         entry = self._select_entry()

@@ -22,6 +22,7 @@ RECORDS_THAT_NEED_OTHERS = {
         "TimedNodeLossRecord",
         "ExpiringNodeLossRecord",
         "OwnNodeStateRecord",
+        "ShardLossRecord",
         "RelocationRecord",
         "KeyGenerationRecord",
     ),

@@ -81,7 +81,6 @@ def test_requests_need_their_role(ended):
             {"validator"},
         ),
         (holder, storage_requests.ChallengeParity(blob, bytes(32), ()), {"validator", "storage"}),
-        (holder, storage_requests.GetRebuildFailure(blob, 0), {"validator", "storage"}),
         (holder, storage_requests.RunScrub(1, 0), {"member", "auditor"}),
         (aggregator, ReadRetainedStripe(2, model_read.blob, None), {"aggregator"}),
         (aggregator, RoundReport(1, 0, ()), {"aggregator"}),

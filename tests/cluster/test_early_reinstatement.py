@@ -1,4 +1,4 @@
-"""A returned node is reinstated before its wait ends if a new blob needs it."""
+"""A returned node is reinstated at once, and a submission that needs it waits for that."""
 
 from pathlib import Path
 from unittest import mock
@@ -7,7 +7,6 @@ import pytest
 
 from fedvault.client import submission
 from fedvault.errors import UnavailableError
-from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.own_state import OwnStateController
 from fedvault.services.storage.quota import DiskQuota
 from tests.cluster.harness import TIMEOUT, wait_until
@@ -16,11 +15,6 @@ from tests.support.node_states import read_nodes
 
 MEMBER = "member-00"
 WAITING_STAGE = "waiting for the reinstatement of"
-
-
-def extend_wait():
-    """The node never sees its wait end, however slow this test is."""
-    NodeContext.estimate_ledger_time = lambda node: 0.0
 
 
 def report_full_disk():
@@ -38,14 +32,13 @@ def test_declared_nodes_return_at_once_when_another_node_is_down_or_full(create_
     cluster.stop(faulty := cluster.list_names("storage", "member-01")[0])
     if is_full:
         start_faulty(cluster, report_full_disk, [faulty])
-    start_faulty(cluster, extend_wait, declared)
+    cluster.start(*declared)
     assert cluster.run_round().round_number == 2
     assert "active" in {read_nodes(cluster)[name].state for name in declared}
 
 
 def delay_reinstatement(trigger_path):
     """The node changes its state only once `trigger_path` exists."""
-    extend_wait()
 
     @wrap_method(OwnStateController, "submit_change")
     async def submit_after_trigger(original, controller, change):

@@ -1,4 +1,4 @@
-"""Validators declare a node lost only for a shard that it could have rebuilt."""
+"""Validators move a shard that fails their challenges, and declare no node lost for it."""
 
 import os
 import time
@@ -8,12 +8,9 @@ import pytest
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER
-from fedvault.formats.requests import BlobQuery
-from fedvault.formats.state import BlobEntry
-from fedvault.formats.storage_requests import BlobName, LossVote, ReportNode
+from fedvault.formats.storage_requests import BlobName, ReportNode, TimedVote
 from fedvault.home.directory import Home
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.missing_shards import MissingShards
 from fedvault.remote.node_probes import MIN_PROBE_INTERVAL_SECONDS
 from fedvault.runtime.loop import run_event_loop
 from fedvault.services.storage.assignments import get_position
@@ -37,6 +34,7 @@ from tests.support.storage import (
     get_storage_status,
     list_shard_files,
     locate_shards,
+    wait_for_full_redundancy,
 )
 
 SENDER = "member-00"
@@ -72,7 +70,7 @@ def report_nodes(cluster, names, sender):
         pool = ConnectionPool(Home(cluster.get_home(SENDER)).load_signing_key("storage-0"))
         for member in config.members:
             for report in (ReportNode(node_id, BlobName(1, sender)) for node_id in node_ids):
-                await pool.call(member.validator, report, LossVote | None, timeout=TIMEOUT)
+                await pool.call(member.validator, report, TimedVote | None, timeout=TIMEOUT)
         await pool.close()
 
     run_event_loop(send_reports())
@@ -92,7 +90,7 @@ def test_unreadable_blob_is_no_evidence_against_its_holders_and_hides_no_real_lo
     cluster.resume(*holders)
     report_repeatedly(cluster, holders)
     assert get_storage_status(cluster).unreadable_count == 1
-    assert list_lost_nodes(cluster) == []
+    assert list_lost_nodes(cluster) == [] and locate_shards(cluster, 1, SENDER) == holders
 
     name = max(holders, key=lambda name: get_gauge(cluster, name, "shard_count"))
     bucket = cluster.get_data_directory(name) / "shards" / "0"
@@ -126,12 +124,18 @@ def start_faulty_nodes(cluster, behavior, names, *arguments):
         start.result()
 
 
-def test_node_that_withholds_one_repairable_blob_is_declared_lost(create_cluster):
+def test_shard_that_its_node_withholds_moves_and_no_other_does(create_cluster):
     cluster = create_store(create_cluster)
-    name = locate_shards(cluster, 1, SENDER)[0]
+    name, *others = locate_shards(cluster, 1, SENDER)
+    shard_count = get_gauge(cluster, name, "shard_count")
     start_faulty_nodes(cluster, refuse_requests, [name], "answer_challenge")
-    assert wait_until(lambda: list_lost_nodes(cluster), interval=0.2) == [name]
-    assert f"declaring {name} lost" in "".join(map(cluster.read_log, cluster.list_names("validator")))
+    wait_until(lambda: get_gauge(cluster, name, "shard_count") == shard_count - 1, interval=0.2)
+    wait_for_full_redundancy(cluster)
+    new_holder, *remaining = locate_shards(cluster, 1, SENDER)
+    assert remaining == others and get_owner(new_holder) != get_owner(name) and list_lost_nodes(cluster) == []
+    assert f"off {name}" in "".join(map(cluster.read_log, cluster.list_names("validator")))
+    cluster.stop(*others[:2])
+    assert get_storage_status(cluster).unreadable_count == 0
 
 
 def test_sender_that_confirms_its_shards_but_blocks_the_repair_gets_no_node_declared_lost(create_cluster):
@@ -144,7 +148,7 @@ def test_sender_that_confirms_its_shards_but_blocks_the_repair_gets_no_node_decl
     start_faulty_nodes(cluster, refuse_requests, sender_nodes, "read_shard", "answer_request")
     delete_shards(cluster, [name])
     report_repeatedly(cluster, [name])
-    assert get_gauge(cluster, name, "damaged_shard_count") == 1
+    wait_until(lambda: get_storage_status(cluster).missing_shard_count == 1, interval=0.2)
     assert list_lost_nodes(cluster) == []
 
 
@@ -162,40 +166,37 @@ def refuse_repair_reads():
 
 def test_blobs_whose_repair_one_member_blocks_get_no_node_declared_lost(create_cluster):
     """Each member holds 2 of every blob's 6 + 2 shards, and SENDER confirms its own but serves none."""
-    cluster = create_cluster(storage={"data_shards": 6, "parity_shards": 2})
+    storage = {"data_shards": 6, "parity_shards": 2, "lost_after_seconds": 2}
+    cluster = create_cluster(storage_nodes=3, storage=storage)
     run_round_until_uncached(cluster)
-    start_faulty(cluster, refuse_repair_reads, cluster.list_names("storage", SENDER))
-    client, config, name = cluster.get_client(), cluster.genesis.config, "member-01-storage-0"
-    node_id = next(node.node_id for node in config.nodes.values() if node.name == name)
-    head = client.run(client.session.ledger.read_barrier(), TIMEOUT)
-    entries = [
-        client.run(client.session.ledger.run_query(BlobQuery(1, member), BlobEntry, head), TIMEOUT)
-        for member in cluster.members
-    ]
-
-    async def is_declaration_justified():
-        pool = ConnectionPool(Home(cluster.get_home("member-02")).load_signing_key("validator"))
-        missing = MissingShards(pool, cluster.genesis.consortium_id, node_id)
-        results = [await missing.add_blob(config, entry) for entry in entries]
-        await pool.close()
-        return any(results)
-
-    # A node that withholds its shards asks for no rebuild.
-    wait_until(lambda: run_event_loop(is_declaration_justified()))
-    cluster.wipe(name)
-    cluster.start(name)
-    messages = [f"cannot repair round 1, member={member!r}" for member in cluster.members]
-    wait_until(lambda: all(message in cluster.read_log(name) for message in messages))
-    assert not run_event_loop(is_declaration_justified())
+    start_faulty_nodes(cluster, refuse_repair_reads, cluster.list_names("storage", SENDER))
+    name = max(
+        cluster.list_names("storage", "member-01"), key=lambda name: get_gauge(cluster, name, "shard_count")
+    )
+    for path in list_shard_files(cluster, name):
+        path.unlink()
+    client = cluster.get_client()
+    wait_until(
+        lambda: [record.kind for record in client.list_records()].count("shard_loss") >= 4, interval=0.5
+    )
+    assert list_lost_nodes(cluster) == []
 
 
 @pytest.mark.parametrize(("member_count", "code"), [(6, SMALL_CODE), (4, {})])
-def test_node_that_keeps_only_the_hash_tables_is_declared_lost(create_cluster, member_count, code):
-    cluster = create_cluster(member_count, storage=code | {"lost_after_seconds": 2})
+@pytest.mark.parametrize("scope", ["all", "updates"])
+def test_node_that_keeps_only_the_hash_tables_loses_those_shards(create_cluster, member_count, code, scope):
+    cluster = create_cluster(
+        member_count, storage=code | {"lost_after_seconds": 2}, aggregation={"privacy": "masked"}
+    )
     cluster.run_round()
-    name = locate_shards(cluster, 1)[0]
-    start_faulty_nodes(cluster, discard_chunks, [name])
-    assert wait_until(lambda: list_lost_nodes(cluster), interval=0.2) == [name]
+    model_holders = [*locate_shards(cluster, 0), *locate_shards(cluster, 1)]
+    name = locate_shards(cluster, 1, SENDER)[0]
+    start_faulty_nodes(cluster, discard_chunks, [name], scope)
+    expected_count = model_holders.count(name) if scope == "updates" else 0
+    wait_until(lambda: get_gauge(cluster, name, "shard_count") == expected_count, interval=0.2)
+    assert not any(name in locate_shards(cluster, 1, member) for member in cluster.members)
+    wait_for_full_redundancy(cluster)
+    assert list_lost_nodes(cluster) == []
 
 
 def falsify_parity_terms(shard_index):
@@ -218,6 +219,7 @@ def test_member_that_falsifies_every_parity_check_of_a_shard_gets_no_node_declar
     start_faulty_nodes(cluster, falsify_parity_terms, sender_nodes, holders.index(name))
     report_repeatedly(cluster, [name])
     assert count_faults(cluster, *sender_nodes) and list_lost_nodes(cluster) == []
+    assert locate_shards(cluster, 1, SENDER) == holders
 
 
 def falsify_terms_of_first_correct_holder(*liars):

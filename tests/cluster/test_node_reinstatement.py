@@ -74,7 +74,7 @@ def stall_restorations():
     Restorer.obtain_own_shard = obtain_own_shard
 
 
-def test_wiped_node_that_cannot_restore_in_time_declares_itself_and_returns_once_its_shards_have_moved(
+def test_wiped_node_that_cannot_restore_in_time_stays_active_while_its_shards_move(
     create_cluster,
 ):
     cluster = create_cluster(6, storage=STORAGE | {"lost_after_seconds": 20})
@@ -85,10 +85,10 @@ def test_wiped_node_that_cannot_restore_in_time_declares_itself_and_returns_once
     (report,) = cluster.run_cli("storage", "scrub", "--node", name, home=get_owner(name))["nodes"]
     assert report["repaired_count"] == report["damaged_count"] > 0
     assert name not in locate_shards(cluster, 1, SENDER)
-    wait_for_active_nodes(cluster)
-    assert read_declarers(cluster) == {name: "node"} and get_gauge(cluster, name, "shard_count") == 0
+    wait_for_full_redundancy(cluster)
+    assert read_declarers(cluster) == {} and get_gauge(cluster, name, "shard_count") == 0
     kinds = [record.kind for record in cluster.get_client().list_records()]
-    assert (kinds.count("own_node_state"), kinds.count("node_loss")) == (2, 0)
+    assert kinds.count("shard_loss") == report["damaged_count"]
 
 
 def refuse_new_shard_files(trigger_path):
@@ -105,7 +105,7 @@ def refuse_new_shard_files(trigger_path):
 def test_node_that_cannot_rewrite_a_shard_of_an_unused_update_is_lost_until_it_can_write(
     create_cluster, tmp_path
 ):
-    """Validators ignore an update that is no input, so only the node can cause this repair."""
+    """Validators challenge no update that is no input, so the node has to fail their probes."""
     cluster, trigger = create_cluster(6, storage=STORAGE), tmp_path / "read-only"
     ControlledRound(cluster).submit_updates([SENDER])
     execute_proposal(cluster, "--rollback", 0)
@@ -116,7 +116,7 @@ def test_node_that_cannot_rewrite_a_shard_of_an_unused_update_is_lost_until_it_c
     trigger.touch()
     path.unlink()
     wait_until(lambda: name not in locate_shards(cluster, 1, SENDER), interval=0.2)
-    assert read_declarers(cluster) == {name: "node"}
+    assert read_declarers(cluster) == {name: "validators"}
     wait_until(lambda: "stays lost for now: cannot write" in cluster.read_log(name), interval=0.2)
     assert read_nodes(cluster)[name].state == "lost"
     trigger.unlink()

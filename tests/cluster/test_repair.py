@@ -13,7 +13,7 @@ from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.support.faulty_servers import spawn_faulty
-from tests.support.faulty_storage import never_declare_own_state
+from tests.support.faulty_storage import hide_write_failures
 from tests.support.storage import (
     SMALL_CODE,
     get_gauge,
@@ -151,31 +151,31 @@ def test_only_a_long_silence_is_declared_lost(create_store):
     assert locate_shards(cluster, 1)[1] == restarted
 
 
-def discard_shards_until_lost(cluster, name):
+def discard_shard_files(cluster, name):
     """The node stays ready and signs receipts, but no shard can be stored or read under a regular file."""
     bucket = cluster.get_data_directory(name) / "shards" / "0"
     bucket.rename(bucket.with_name("discarded"))
     bucket.touch()
+
+
+def test_node_that_discards_its_shards_is_caught_by_challenges(create_store):
+    cluster = create_store(round_count=1, node_behavior=hide_write_failures, lost_after_seconds=2)
+    discard_shard_files(cluster, name := locate_shards(cluster, 1)[0])
+    wait_until(lambda: get_gauge(cluster, name, "shard_count") == 0, interval=0.2)
+    assert (
+        sum(get_gauge(cluster, other, "failed_probes_total") for other in cluster.list_names("storage")) > 0
+    )
+    assert {node.state for node in wait_for_full_redundancy(cluster).nodes} == {"active"}
+
+
+def test_correct_node_that_cannot_store_its_shards_is_replaced(create_store):
+    cluster = create_store(round_count=1, lost_after_seconds=2)
+    discard_shard_files(cluster, name := locate_shards(cluster, 1)[0])
     wait_until(
         lambda: [node.name for node in get_storage_status(cluster).nodes if node.state == "lost"] == [name],
         interval=0.2,
     )
     assert cluster.get_status(name).state == "ready"
-
-
-def test_node_that_discards_its_shards_is_caught_by_challenges(create_store):
-    cluster = create_store(round_count=1, node_behavior=never_declare_own_state, lost_after_seconds=2)
-    discard_shards_until_lost(cluster, locate_shards(cluster, 1)[0])
-    assert (
-        sum(get_gauge(cluster, other, "failed_probes_total") for other in cluster.list_names("storage")) > 0
-    )
-    wait_for_full_redundancy(cluster)
-
-
-def test_correct_node_that_cannot_store_its_shards_is_replaced(create_store):
-    """Its own declaration can precede the first failed challenge."""
-    cluster = create_store(round_count=1, lost_after_seconds=2)
-    discard_shards_until_lost(cluster, locate_shards(cluster, 1)[0])
     wait_for_full_redundancy(cluster)
 
 

@@ -141,6 +141,7 @@ def test_shard_of_an_inconsistent_blob_is_no_evidence_against_its_holder(create_
         interval=0.5,
     )
     assert read_declarers(cluster) == {}
+    assert "shard_loss" not in [record.kind for record in cluster.get_client().list_records()]
 
 
 FAILING_NODE_PROGRAM = """

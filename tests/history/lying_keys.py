@@ -16,7 +16,7 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.key_records import KeyGenerationRecord, SecretShare, SecretSharesRecord
 from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord
 from fedvault.formats.statements import MemberSignature
-from fedvault.formats.storage_requests import BlobName, LossVote, ReportNode
+from fedvault.formats.storage_requests import BlobName, ReportNode, TimedVote
 from fedvault.governance import own_keys, proposals
 from fedvault.ledger.group_keys import build_confirmation
 from fedvault.ledger.readers import list_reader_keys, list_readers
@@ -150,7 +150,7 @@ class LyingKeys:
         request = ReportNode(self.generator.choice(target.storage_nodes).node_id, blob)
         endpoints = [member.validator for member in head.config.validators]
         async with self._open_pool("storage-0") as pool:
-            await _call_servers(pool, endpoints, request, LossVote | None)
+            await _call_servers(pool, endpoints, request, TimedVote | None)
 
     async def _forge_evidence(self, head):
         """Attach an honest party's signature from the previous round to a changed value."""

@@ -5,7 +5,7 @@ from tests.support.node_faults import find_first_vote_minute
 
 
 @known_issue
-def test_node_that_has_its_shard_only_for_a_challenge_is_declared_lost(monkeypatch):
+def test_shard_that_its_node_has_only_for_a_challenge_moves(monkeypatch):
     """For a day, the node has its shard of round 1 rebuilt every 20 minutes, and then discards it."""
     assert find_first_vote_minute(monkeypatch, [1] * 60) is not None
     if find_first_vote_minute(monkeypatch, ([1] * 19 + [0]) * 72) is None:

@@ -46,7 +46,7 @@ class Maintainer:
             "proposal": self._execute_proposal,
             "repair": self._repair_node,
             "empty_start": self._replace_disks,
-            "early_reinstatement": self._reinstate_early,
+            "reinstatement": self._reinstate_node,
             "restart_loop": self._restart_nodes,
             "forced_moves": self._force_moves,
             "shared_parent": self._submit_on_shared_parent,
@@ -291,25 +291,25 @@ class Maintainer:
         for _ in range(INVALID_POLL_COUNT):
             yield records
 
-    def _reinstate_early(self, name):
-        """The wait never expires. Only early votes end it, and only after the validators' declaration."""
+    def _reinstate_node(self, name):
+        """A node may not declare itself lost, and only ordinary votes reinstate it."""
         consortium, checker = self.consortium, self.checker
         node_id = self._get_member(name).storage_nodes[0].node_id
 
         def is_lost():
             return checker.head.config.nodes[node_id].state == "lost"
 
+        yield from self._submit_invalid_records(
+            repair.create_own_state_record(consortium, checker.head, node_id, "lost")
+        )
         while not is_lost():
             yield [repair.create_loss_record(consortium, checker.head, node_id)]
         yield from self._submit_invalid_records(
             self._create_early_record(node_id, Tag.NODE_CHANGE_TIME),
-            repair.create_own_state_record(consortium, checker.head, node_id, "active"),
+            self._create_early_record(node_id, Tag.EARLY_REINSTATEMENT),
         )
         while is_lost():
-            yield [self._create_early_record(node_id, Tag.EARLY_REINSTATEMENT)]
-        while not is_lost():
-            yield [repair.create_own_state_record(consortium, checker.head, node_id, "lost")]
-        yield from self._submit_invalid_records(self._create_early_record(node_id, Tag.EARLY_REINSTATEMENT))
+            yield [repair.create_own_state_record(consortium, checker.head, node_id, "active")]
 
     def _create_relocations(self, ledger, node_id):
         consortium, head = self.consortium, ledger.head

@@ -1,18 +1,19 @@
-"""Empty starts and early reinstatements of storage nodes, during the faults of generated scenarios."""
+"""Empty starts and reinstatements of storage nodes, during the faults of generated scenarios."""
 
 from dataclasses import replace
 from unittest import mock
 
 import pytest
 
+from fedvault.errors import RefusedError
 from fedvault.formats.blobs import ReceiptClaim
-from fedvault.formats.encoding import Tag
 from fedvault.formats.records import get_record_kind
-from fedvault.ledger import authorization, node_states
+from fedvault.formats.repair import OwnNodeStateRecord
+from fedvault.ledger import authorization, node_states, rules
 from tests.simulation.scenario import Maintenance, Scenario, generate_scenario
 from tests.simulation.simulation import Simulation, use_hash_signatures
 
-EXPECTED_KINDS = {"empty_start": {"empty_start"}, "early_reinstatement": {"node_loss", "own_node_state"}}
+EXPECTED_KINDS = {"empty_start": {"empty_start"}, "reinstatement": {"node_loss", "own_node_state"}}
 
 
 def run_simulation(scenario, seed):
@@ -35,26 +36,24 @@ def build_value_without_count(claim, empty_start_count):
     return claim
 
 
+RULES_WITH_OWN_DECLARATIONS = rules.RULES_BY_VERSION[4] | {
+    OwnNodeStateRecord: rules.RULES_BY_VERSION[3][OwnNodeStateRecord]
+}
 DISABLED_RULES = {
     "receipts_ignore_empty_starts": (
         "empty_start",
         "stale receipt",
         (ReceiptClaim, "build_signed_value", build_value_without_count),
     ),
-    "ordinary_votes_end_the_wait": (
-        "early_reinstatement",
+    "nodes_declare_themselves_lost": (
+        "reinstatement",
         "forged record: OwnNodeStateRecord",
-        (node_states, "get_vote_tag", lambda is_early: Tag.NODE_CHANGE_TIME),
+        (rules, "RULES_BY_VERSION", rules.RULES_BY_VERSION | {4: RULES_WITH_OWN_DECLARATIONS}),
     ),
-    "early_votes_end_any_wait": (
-        "early_reinstatement",
-        "forged record: OwnNodeStateRecord",
-        (node_states, "allows_early_reinstatement", lambda node: True),
-    ),
-    "early_votes_end_no_wait": (
-        "early_reinstatement",
+    "no_node_returns": (
+        "reinstatement",
         "no progress: a key rotation, proposal or repair",
-        (node_states, "allows_early_reinstatement", lambda node: False),
+        (node_states, "reinstate_node", mock.Mock(side_effect=RefusedError("a false refusal"))),
     ),
 }
 

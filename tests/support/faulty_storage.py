@@ -16,7 +16,6 @@ from fedvault.runtime.tasks import start_background_task
 from fedvault.services.storage import uploads as uploads_module
 from fedvault.services.storage.forwarder import Forwarder
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.own_state import OwnStateController
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.relay import Relay
 from fedvault.services.storage.repairer_election import RepairerElection
@@ -146,20 +145,27 @@ def discard_shards(member=None):
         return uploads_arguments["node"].sign_receipt(claim)
 
 
-def discard_chunks():
-    """Keep the hash tables, and take zeros for every chunk, so that the node never reports damage."""
+def discard_chunks(scope="all"):
+    """Keep the hash tables, and take zeros for every chunk, so that the node never reports damage.
+
+    With the `scope` "updates", the node keeps its models, and answers no parity check.
+    """
+    if scope == "updates":
+
+        @wrap_method(Reads, "answer_parity_challenge")
+        async def refuse_parity_challenge(*arguments):
+            raise RefusedError("a false refusal")
 
     @wrap_method(ShardFiles, "read")
     def read_zeros(original, *arguments):
         shard = original(*arguments)
+        if scope == "updates" and shard.table.blob.header.is_model:
+            return shard
         return replace(shard, data=memoryview(bytes(len(shard.data))))
 
 
-def never_declare_own_state():
-    async def update_state(controller):
-        await asyncio.Future()
-
-    OwnStateController.update_state = update_state
+def hide_write_failures():
+    NodeContext.has_unwritable_shards = False
 
 
 def sign_invalid_receipts():

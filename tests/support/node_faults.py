@@ -1,12 +1,11 @@
 """A validator's checks of a storage node whose faults follow a schedule, in virtual time."""
 
 import asyncio
-from itertools import pairwise
+from itertools import accumulate
 from unittest import mock
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.storage_requests import BlobName, ReportNode
-from fedvault.remote import missing_shards
 from fedvault.services.validator import node_check
 from fedvault.services.validator.storage_monitor import StorageMonitor
 from tests.support.consortium import Consortium, get_key
@@ -14,7 +13,7 @@ from tests.support.repair import create_update_on_nodes
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 
-def find_first_vote_minute(monkeypatch, faults_by_minute):
+def find_first_vote_minute(monkeypatch, faults_by_minute, counts_shard_votes=True, sources=(2, 4, 6)):
     """A fault of None is an outage, and a number is the round of a missing shard."""
 
     def get_fault():
@@ -35,13 +34,16 @@ def find_first_vote_minute(monkeypatch, faults_by_minute):
     async def request_votes():
         monitor = StorageMonitor(ledger, None, get_key("member-01", "validator"), None)
         reporter, votes = get_key("member-02", "validator").public_key, []
-        for previous, fault in pairwise((0, *faults_by_minute)):
-            name = None if fault in (None, previous) else BlobName(fault, "member-00")
-            votes.append(await monitor.answer(reporter, ReportNode(0, name)))
+        for fault in accumulate(faults_by_minute, lambda previous, fault: fault or previous):
+            vote = await monitor.answer(reporter, ReportNode(0, None))
+            if fault:
+                shard_vote = await monitor.answer(reporter, ReportNode(0, BlobName(fault, "member-00")))
+                vote = vote or (counts_shard_votes and shard_vote)
+            votes.append(vote)
             await asyncio.sleep(60)
         await monitor.close()
         return votes
 
     monkeypatch.setattr(node_check, "probe_node", probe_node)
-    monkeypatch.setattr(missing_shards, "find_confirming_holders", mock.AsyncMock(return_value=[2, 4, 6]))
+    monkeypatch.setattr(node_check, "find_confirming_holders", mock.AsyncMock(return_value=sources))
     return next((minute for minute, vote in enumerate(run_in_virtual_time(request_votes())[0]) if vote), None)

@@ -14,6 +14,8 @@ from fedvault.formats.repair import (
     OwnNodeStateRecord,
     Relocation,
     RelocationRecord,
+    ShardLossClaim,
+    ShardLossRecord,
     TimedNodeLossRecord,
 )
 from fedvault.formats.state import BlobEntry
@@ -61,6 +63,13 @@ def create_loss_record(consortium, snapshot, node_id, signers=None, time_ms=0):
     period = snapshot.state.period
     votes = sign_timed_votes(consortium, config, Tag.NODE_LOSS, (claim, period), times_ms)
     return ExpiringNodeLossRecord(claim, *votes, period)
+
+
+def create_shard_loss_record(consortium, snapshot, entry, shard_index, signers=None):
+    claim, period = ShardLossClaim(entry, shard_index, snapshot.state.epoch), snapshot.state.period
+    times_ms = dict.fromkeys(signers or range(len(snapshot.config.validators)), 0)
+    votes = sign_timed_votes(consortium, snapshot.config, Tag.SHARD_LOSS, (claim, period), times_ms)
+    return ShardLossRecord(claim, *votes, period)
 
 
 def create_own_state_record(consortium, snapshot, node_id, state, time_ms=0):

@@ -7,7 +7,13 @@ from fedvault.formats.audits import AuditRecord
 from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.masking import SEED_BYTES
 from fedvault.formats.records import Record
-from fedvault.formats.repair import EmptyStartRecord, NodeLossRecord, NodeStateRecord, OwnNodeStateRecord
+from fedvault.formats.repair import (
+    EmptyStartRecord,
+    NodeLossRecord,
+    NodeStateRecord,
+    OwnNodeStateRecord,
+    ShardLossRecord,
+)
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.round_records import (
     FailureRecord,
@@ -89,6 +95,8 @@ def describe_record(record: Record) -> list[str]:
             return [f"node {change.node_id} declares itself {change.state}"]
         case EmptyStartRecord(node_id):
             return [f"node {node_id} starts, and voids its earlier receipts"]
+        case ShardLossRecord(shard):
+            return [f"the validators move shard {shard.shard_index} of record {shard.entry.ledger_index}"]
         case NodeLossRecord(claim):
             return [f"the validators declare node {claim.node_id} lost"]
     return []

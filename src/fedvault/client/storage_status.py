@@ -17,7 +17,6 @@ from fedvault.formats.config import Config, Declarer, Endpoint, StorageNode
 from fedvault.formats.repair import NodeState
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.thresholds import compute_fault_limit
-from fedvault.ledger.node_states import compute_reinstatement_time
 from fedvault.ledger.placement import count_by_owner
 from fedvault.ledger.tables import Table, build_key
 from fedvault.remote.ledger_client import Head
@@ -34,7 +33,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
     The counts are None for a node that did not report. `suspected_by` nodes saw it fail a probe, and
     nodes of the members `parity_reporters` saw it fail a parity check. After an automatic declaration,
-    `reinstatable_at` is the Unix time from which a lost node may reinstate itself.
+    `reinstatable_at` is its Unix time, from which the node may reinstate itself.
     """
 
     name: str
@@ -161,6 +160,7 @@ def _create_node_status(
 ) -> NodeStatus:
     owner, report = config.node_owners[node.node_id], reports.get(node.node_id)
     fields = ("shard_count", "damaged_count", "used_bytes", "free_bytes", "is_full") if report else ()
+    history = node.loss_history if node.state == "lost" else None
     reporter_ids = (node_id for node_id, other in reports.items() if node.node_id in other.unproven_nodes)
     return NodeStatus(
         node.name,
@@ -171,8 +171,8 @@ def _create_node_status(
         sum(node.node_id in other.suspected_nodes for other in reports.values()),
         **{field: getattr(report, field) for field in fields},
         disk_fault=disk_fault,
-        declared_by=node.loss_history.declared_by if node.loss_history and node.state == "lost" else None,
-        reinstatable_at=compute_reinstatement_time(config, node),
+        declared_by=history.declared_by if history else None,
+        reinstatable_at=history.changed_ms / 1000 if history else None,
         parity_reporters=tuple(sorted(count_by_owner(config, reporter_ids))),
     )
 

@@ -118,6 +118,7 @@ class Tag(Enum):
     LOG_LOSS = b"fedvault/4/log-loss\0"
     ROUND_FAILURE = b"fedvault/4/round-failure\0"
     DELTA_KEY = b"fedvault/4/delta-key\0"
+    SHARD_LOSS = b"fedvault/4/shard-loss\0"
     SEED_STORAGE = b"fedvault/4/seed-storage\0"
 
 

@@ -16,6 +16,7 @@ from fedvault.formats.repair import (
     NodeStateRecord,
     OwnNodeStateRecord,
     RelocationRecord,
+    ShardLossRecord,
     TimedNodeLossRecord,
 )
 from fedvault.formats.round_ids import RoundId, split_round_id
@@ -74,6 +75,7 @@ Record: TypeAlias = (
     | OwnNodeStateRecord
     | EmptyStartRecord
     | RelocationRecord
+    | ShardLossRecord
     | GovernanceRecord
     | KeyGenerationRecord
     | SecretSharesRecord

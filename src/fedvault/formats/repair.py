@@ -82,12 +82,33 @@ class ExpiringNodeLossRecord(TimedNodeLossRecord, frozen=True, tag="expiring_nod
     period: Unsigned
 
 
-class OwnNodeStateRecord(Struct, frozen=True, tag="own_node_state"):
-    """The record with which a storage node declares itself lost, or reinstates itself.
+class ShardLossClaim(Struct, frozen=True):
+    """What validators sign to give a shard to another node. A change of `entry` voids the votes."""
 
-    `signature` is the node's OWN_NODE_STATE signature of `change`. `votes` only date it: they are a validator
-    quorum's NODE_CHANGE_TIME signatures of (change, the signer's Unix time in `times_ms`).
-    If it `is_early`, their tag is EARLY_REINSTATEMENT, and they also end the node's wait.
+    entry: BlobEntry
+    shard_index: Unsigned
+    epoch: Unsigned
+
+
+class ShardLossRecord(Struct, frozen=True, tag="shard_loss"):
+    """The record with which the validators move a shard whose holder keeps failing their challenges.
+
+    It has no receipt: the ledger selects the new holder, which then restores the shard as after any damage.
+    The votes have the tag SHARD_LOSS, and are otherwise like those of an ExpiringNodeLossRecord.
+    """
+
+    claim: ShardLossClaim
+    votes: ValidatorSignatures
+    times_ms: VoteTimes
+    period: Unsigned
+
+
+class OwnNodeStateRecord(Struct, frozen=True, tag="own_node_state"):
+    """The record with which a storage node reinstates itself or, in version 3, declares itself lost.
+
+    `signature` is the node's OWN_NODE_STATE signature of `change`. `votes` are a validator quorum's
+    NODE_CHANGE_TIME signatures of (change, the signer's Unix time in `times_ms`). If it `is_early`, as only
+    in version 3, their tag is EARLY_REINSTATEMENT, and they also end the node's wait.
     """
 
     change: NodeStateChange

@@ -7,7 +7,7 @@ from msgspec import Meta
 from fedvault.formats.blobs import MAX_SHARD_COUNT, Blob, ReceiptClaim
 from fedvault.formats.encoding import Digest, Name, Signature, Struct, Unsigned
 from fedvault.formats.model_requests import ExpectModel, PullModelShard, ReadModelDelta, ReadModelSlice
-from fedvault.formats.repair import LossClaim, NodeStateChange
+from fedvault.formats.repair import NodeStateChange
 from fedvault.formats.requests import GetEpochProof, GetStatus, ListShards, ReadShard, StoreShard, WaitTime
 from fedvault.formats.round_ids import RoundScoped
 
@@ -95,16 +95,6 @@ class ReadForRebuild(Struct, frozen=True, tag="read_for_rebuild"):
     report: DamageReport
 
 
-class GetRebuildFailure(Struct, frozen=True, tag="get_rebuild_failure"):
-    """A question about a holder's latest attempt at a RebuildShard for that shard.
-
-    From a validator or a storage node. Reply: whether that attempt is recent, and has failed.
-    """
-
-    blob: Blob
-    shard_index: Unsigned
-
-
 class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
     """A request that a holder proves that it has stripes of a shard.
 
@@ -112,7 +102,7 @@ class ChallengeShard(Struct, frozen=True, tag="challenge_shard"):
     on its disk. The reply has no ciphertext, which the challenger's organization might be able to decrypt.
 
     With `includes_chunk`, its body has the first chunk. That is only for the validator of a member that may
-    read the blob, which must be a model.
+    read the blob, which must be a model or a masked update.
     """
 
     blob: Blob
@@ -215,7 +205,6 @@ StorageRequest: TypeAlias = (
     | ReadModelDelta
     | RebuildShard
     | ReadForRebuild
-    | GetRebuildFailure
     | StoreRepairedShard
     | ChallengeShard
     | ChallengeParity
@@ -229,8 +218,8 @@ class ReportNode(Struct, frozen=True, tag="report_node"):
 
     To a validator: the node is silent or, with `blob`, failed a challenge for its shard of that blob.
 
-    The validator probes the node itself. Reply: LossVote once its own probes have failed for
-    `lost_after_seconds`; until then None.
+    The validator probes the node itself. Reply: None until its probes have failed for `lost_after_seconds`,
+    and then its TimedVote for the node's LossClaim or, with `blob`, for the shard's ShardLossClaim.
     """
 
     node_id: Unsigned
@@ -244,20 +233,14 @@ class TimedVote(Struct, frozen=True):
     signature: Signature
 
 
-class LossVote(TimedVote, frozen=True):
-    claim: LossClaim
-
-
 class DateNodeChange(Struct, frozen=True, tag="date_node_change"):
-    """A storage node's request that a validator dates a change of its own state. Reply: TimedVote.
+    """A lost storage node's request for a validator's vote for its reinstatement. Reply: TimedVote.
 
-    The validator first waits until it has `min_height`. If the reinstatement `is_early`, it votes only if no
-    new blob fits on the active nodes that answer its probes.
+    The validator first waits until it has `min_height`, and votes only if the node passes its probe.
     """
 
     change: NodeStateChange
     min_height: Unsigned
-    is_early: bool = False
 
 
 class ScanBlobs(Struct, frozen=True, tag="scan_blobs"):

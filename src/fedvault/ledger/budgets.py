@@ -50,7 +50,7 @@ class Budget:
 # Each change stores a whole config. The largest member can declare every node lost and reinstate it.
 CONFIG_CHANGES = Budget("config changes", capacity=160, refill=1)
 # The account is a storage node, whose change stores only the nodes' states.
-# The refill, two a day, is what the longest wait lets it use.
+# The refill, two a day, pays for one declaration and one reinstatement.
 NODE_CHANGES = Budget("changes of its own state", capacity=32, refill=1, refill_periods=72)
 # A member's storage nodes share this budget, so its refill can be fast however many they are.
 SHARED_STARTS = Budget("starts of storage nodes", capacity=128, refill=4)

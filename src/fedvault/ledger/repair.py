@@ -1,11 +1,11 @@
-"""Rules for relocations. Validators and repairing storage nodes share them."""
+"""Rules for the moves of shards. Validators and repairing storage nodes share them."""
 
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
-from fedvault.formats.blobs import ReceiptClaim
+from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.config import Config
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.repair import (
@@ -13,13 +13,15 @@ from fedvault.formats.repair import (
     Move,
     Relocation,
     RelocationRecord,
+    ShardLossClaim,
+    ShardLossRecord,
 )
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.v1 import Version1RelocationRecord
 from fedvault.ledger.authorization import check_receipt
-from fedvault.ledger.node_states import get_node_owner
-from fedvault.ledger.placement import count_by_owner, select_nodes
-from fedvault.ledger.repairers import select_repairers
+from fedvault.ledger.node_states import check_vote_period, check_votes, get_node_owner
+from fedvault.ledger.placement import count_by_owner, rank_nodes, select_nodes
+from fedvault.ledger.repairers import list_former_readers, select_repairers
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import Transition
 
@@ -183,3 +185,43 @@ def apply_relocation(transition: Transition, record: RelocationRecord) -> None:
     if transition.has_history and transition.verify_signatures:
         for relocation in record.relocations:
             check_repairer(transition.config, relocation, record.repairer_id, transition.state.period)
+
+
+def select_substitute(consortium_id: bytes, config: Config, claim: ShardLossClaim, period: int) -> int:
+    """Return the node that gets the shard of `claim`; raise RefusedError if the validators may not move it.
+
+    Other holders can keep each new holder from restoring the shard, so the blob's moves have a limit.
+    """
+    entry, header, index = claim.entry, claim.entry.blob.header, claim.shard_index
+    if index >= len(entry.holders) or index in find_movable_shards(config, entry):
+        raise RefusedError(f"shard {index} has no holder that keeps it", "replay")
+    if len(entry.former_holders) >= MAX_DEPARTURES_PER_SLOT * header.code.shard_count:
+        raise RefusedError(f"the blob's shards have already moved {len(entry.former_holders)} times")
+    owners, exhausted = config.node_owners, find_exhausted_members(config, entry, period)
+    former_readers = list_former_readers(config, header)
+    departures = count_by_owner(config, (*entry.former_holders, entry.holders[index]))
+    ranking = rank_nodes(config, consortium_id, header.round_id, header.member)
+    candidates = [
+        item for item in ranking if item not in entry.holders and owners[item].name not in exhausted
+    ]
+    candidates.sort(key=lambda item: (owners[item].name in former_readers, departures[owners[item].name]))
+    if (node_id := select_new_holder(config, entry.holders, index, candidates)) is None:
+        raise RefusedError(f"no node can take shard {index} within the caps")
+    return node_id
+
+
+def apply_shard_loss(transition: Transition, record: ShardLossRecord) -> None:
+    claim, entry, state = record.claim, record.claim.entry, transition.state
+    key = build_key(Table.BLOB, entry.blob.header.round_id, entry.blob.header.member)
+    transition.claim_unique(0, f"shard_loss/{compute_digest(Tag.SHARD_LOSS, claim).hex()}")
+    if claim.epoch != state.epoch or (
+        transition.has_history and transition.tables.get(key, BlobEntry) != entry
+    ):
+        raise RefusedError(f"the votes against shard {claim.shard_index} are outdated", "replay")
+    check_vote_period(transition, record.period)
+    node_id = select_substitute(transition.genesis.consortium_id, transition.config, claim, state.period)
+    values: list[object] = [((claim, record.period), time_ms) for time_ms in record.times_ms]
+    check_votes(transition, Tag.SHARD_LOSS, values, record.votes)
+    transition.tables.put(
+        key, apply_moves(transition.config, entry, [Move(claim.shard_index, Receipt(node_id, b""))])
+    )

@@ -9,8 +9,8 @@ from fedvault.ledger.transition import Transition
 def _count_shortage(config: Config, storage: StorageParameters) -> int:
     """Return the slots that a blob may lack.
 
-    After one automatic declaration, a further node cannot declare itself lost if the code in force has no
-    slot to spare (`check_declaration`), so one more member may then take no shard.
+    After one automatic declaration, a further faulty node stays active if the code in force has no slot to
+    spare (`check_declaration`), so one more member may then take no shard.
     """
     if any(node.is_temporarily_lost for node in config.nodes.values()):
         return max(storage.code.shard_count - count_surviving_slots(config, storage), 0)

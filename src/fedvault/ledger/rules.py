@@ -17,6 +17,7 @@ from fedvault.formats.repair import (
     NodeStateRecord,
     OwnNodeStateRecord,
     RelocationRecord,
+    ShardLossRecord,
     TimedNodeLossRecord,
 )
 from fedvault.formats.round_ids import DEFAULT_TASK
@@ -79,7 +80,7 @@ _VERSION_2_KINDS: dict[type, Rule] = {
 _VERSION_3_KINDS: dict[type, Rule] = {
     EvaluationWithdrawalRecord: evaluations.apply_withdrawal,
     KeyConfirmationRecord: auditor_access.apply_key_confirmation,
-    OwnNodeStateRecord: node_states.apply_own_node_state,
+    OwnNodeStateRecord: node_states.apply_reinstatement,
     EmptyStartRecord: node_states.apply_empty_start,
     round_records.OverdueRecord: decisions.apply_overdue,
 }
@@ -96,6 +97,7 @@ _VERSION_4_KINDS: dict[type, Rule] = {
     ProposalRecord: _apply_proposal_record,
     ApprovalRecord: _apply_proposal_record,
     ExpiringNodeLossRecord: node_states.apply_node_loss,
+    ShardLossRecord: repair.apply_shard_loss,
 }
 _ALL_VERSION_2_RULES = _VERSION_1_KINDS | _VERSION_2_KINDS | VERSION_2_RULES
 RULES_BY_VERSION: dict[int, dict[type, Rule]] = {

@@ -6,7 +6,6 @@ from rich.filesize import decimal
 
 from fedvault.formats.config import Config
 from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
-from fedvault.ledger.node_states import compute_reinstatement_time
 from fedvault.ledger.placement import select_nodes
 from fedvault.ledger.refusals import RefusalCause
 from fedvault.monitor.conditions import Condition, Finding
@@ -14,7 +13,6 @@ from fedvault.monitor.observation import Observation, TaskObservation
 from fedvault.network.pool import UnexpectedServerKeyError
 from fedvault.remote.head_cache import BOOTSTRAP_ADVICE
 from fedvault.remote.status_probes import Probe
-from fedvault.runtime.dates import format_time
 from fedvault.runtime.text import format_duration, join_names
 
 MAX_CLOCK_OFFSET_SECONDS = 2.0
@@ -153,11 +151,8 @@ def detect_running_lost_nodes(observation: Observation) -> Iterator[Finding]:
         name = node.name
         message = f"{name} runs, but is declared lost, so it takes no shards"
         fix = f"Run `fedvault node reinstate {name}`, or stop it if it is retired"
-        if (due_time := compute_reinstatement_time(config, node)) is not None:
-            fix = (
-                f"It reinstates itself from {format_time(due_time)}, once it can write and its missing "
-                "shards have moved. If it does not, see its log"
-            )
+        if node.is_temporarily_lost:
+            fix = "It reinstates itself once it can write and the validators reach it. If not, see its log"
         yield Condition.LOST_NODE_RUNNING.create_finding(name, message, fix)
 
 

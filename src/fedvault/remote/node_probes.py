@@ -1,8 +1,8 @@
 """Checks that a storage node is ready, or that it holds a shard. Storage nodes and validators send them."""
 
-import asyncio
 import secrets
 from contextlib import suppress
+from itertools import compress
 
 from blake3 import blake3
 
@@ -12,9 +12,8 @@ from fedvault.formats.encoding import encode
 from fedvault.formats.requests import GetStatus, Status
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import ChallengeAnswer, ChallengeShard
-from fedvault.ledger.node_states import allows_early_reinstatement, has_room_without, reinstate_nodes
 from fedvault.network.pool import ConnectionPool
-from fedvault.runtime.tasks import gather_all, run_with_timeout
+from fedvault.runtime.tasks import gather_all
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_shard, verify_table
 
@@ -70,6 +69,8 @@ async def probe_node(
         status = await pool.call(node.endpoint, GetStatus(), Status, timeout=PROBE_TIMEOUT_SECONDS)
         if status.state != "ready":
             raise UnavailableError(f"{node.name} is {status.state}")
+        if status.gauges.get("has_unwritable_shards"):
+            raise UnavailableError(f"{node.name} lacks shards, and cannot write")
         return
     stripe = secrets.randbelow(Geometry(entry.blob.header).stripe_count)
     request = ChallengeShard(
@@ -78,48 +79,21 @@ async def probe_node(
     await send_challenge(pool, consortium_id, node, request)
 
 
-def _accepts_shards(status: Status) -> bool:
-    refuses = status.disk_fault or status.gauges.get("is_full") or status.gauges.get("has_stale_receipts")
-    return status.state == "ready" and not refuses
-
-
-async def find_unready_nodes(pool: ConnectionPool, config: Config, min_height: int = 0) -> list[int]:
-    """Return the active nodes that do not answer, or whose status shows that they take no update's shard.
-
-    That includes a node that does not reach `min_height` within the probe's timeout.
-    """
-    node_ids = []
-
-    async def is_node_ready(node: StorageNode) -> bool:
-        request = GetStatus(checks_disk=True)
-        status: Status = await pool.call(node.endpoint, request, Status, timeout=PROBE_TIMEOUT_SECONDS)
-        if not _accepts_shards(status):
-            return False
-        while status.height < min_height:
-            await asyncio.sleep(MIN_PROBE_INTERVAL_SECONDS)
-            status = await pool.call(node.endpoint, GetStatus(), Status, timeout=PROBE_TIMEOUT_SECONDS)
-        return True
-
-    async def probe_active_node(node: StorageNode) -> None:
-        with suppress(FedvaultError):
-            if await run_with_timeout(is_node_ready(node), PROBE_TIMEOUT_SECONDS):
-                return
-        node_ids.append(node.node_id)
-
-    await gather_all(probe_active_node(node) for node in config.nodes.values() if node.state == "active")
-    return node_ids
-
-
 async def find_returning_nodes(pool: ConnectionPool, config: Config) -> list[StorageNode]:
-    """Return the ready nodes that are due for an early reinstatement, if a new blob fits only with them."""
-    lost_node_ids = {node.node_id for node in config.nodes.values() if allows_early_reinstatement(node)}
-    if not lost_node_ids:
-        return []
-    reinstated = reinstate_nodes(config, lost_node_ids)
-    unready_node_ids = await find_unready_nodes(pool, reinstated)
-    if has_room_without(config, unready_node_ids) or not has_room_without(reinstated, unready_node_ids):
-        return []
-    return [config.nodes[node_id] for node_id in sorted(lost_node_ids.difference(unready_node_ids))]
+    """Return the lost nodes that are about to reinstate themselves, and will then take an update's shard."""
+
+    async def accepts_shards(node: StorageNode) -> bool:
+        with suppress(FedvaultError):
+            request = GetStatus(checks_disk=True)
+            status: Status = await pool.call(node.endpoint, request, Status, timeout=PROBE_TIMEOUT_SECONDS)
+            refuses = (
+                status.disk_fault or status.gauges.get("is_full") or status.gauges.get("has_stale_receipts")
+            )
+            return status.state == "ready" and not refuses
+        return False
+
+    nodes = [node for node in config.nodes.values() if node.is_temporarily_lost]
+    return list(compress(nodes, await gather_all(map(accepts_shards, nodes))))
 
 
 async def find_confirming_holders(

@@ -10,7 +10,7 @@ from fedvault.consensus.messages import CloseVote
 from fedvault.errors import UnavailableError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import SetTaskState
-from fedvault.formats.repair import ExpiringNodeLossRecord
+from fedvault.formats.repair import ExpiringNodeLossRecord, LossClaim
 from fedvault.formats.statements import ValidatorSignatures
 from fedvault.formats.storage_requests import ReportNode
 from fedvault.network.pool import ConnectionPool
@@ -42,7 +42,7 @@ def is_loss_record_valid(monkeypatch, outage_minutes, tick_count):
         async def call_node(*arguments, **options):
             if 0 <= read_loop_time() - start_time < 60 * outage_minutes:
                 raise UnavailableError("the validator cannot reach the node")
-            return mock.Mock(state="ready")
+            return mock.Mock(state="ready", gauges={})
 
         monkeypatch.setattr(ConnectionPool, "call", call_node)
         monitor, start_time, votes = StorageMonitor(ledger, None, keys[index], None), read_loop_time(), []
@@ -62,15 +62,12 @@ def is_loss_record_valid(monkeypatch, outage_minutes, tick_count):
     first, second = run_in_virtual_time(collect_votes())[0]
     if not (first and second):
         return False
-    assert first.claim == second.claim
-    period = ledger.head.state.period
+    claim, period = LossClaim(0, ledger.head.state.epoch, 0), ledger.head.state.period
     votes = {1: first, 2: second}
-    own_vote = keys[0].sign(Tag.NODE_LOSS, consortium.consortium_id, ((first.claim, period), first.time_ms))
+    own_vote = keys[0].sign(Tag.NODE_LOSS, consortium.consortium_id, ((claim, period), first.time_ms))
     signatures = {0: own_vote} | {index: vote.signature for index, vote in votes.items()}
     times_ms = first.time_ms, first.time_ms, second.time_ms
-    record = ExpiringNodeLossRecord(
-        first.claim, ValidatorSignatures.from_mapping(signatures), times_ms, period
-    )
+    record = ExpiringNodeLossRecord(claim, ValidatorSignatures.from_mapping(signatures), times_ms, period)
     return get_outcome(ledger, record) == "valid"
 
 

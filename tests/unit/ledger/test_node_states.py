@@ -1,4 +1,4 @@
-"""A storage node's own key declares it lost, and reinstates it after a wait that the ledger enforces."""
+"""A storage node's own key reinstates it. In version 3 it also declares it lost, and a wait applies."""
 
 import random
 from contextlib import suppress
@@ -32,7 +32,15 @@ MINUTE_MS = 60_000
 DAY_MS = 1440 * MINUTE_MS
 
 
+@pytest.fixture(autouse=True)
+def disable_upgrade_check(monkeypatch):
+    monkeypatch.setattr("fedvault.ledger.chain.check_upgraded", lambda config, record: None)
+
+
 class NodeScenario(Scenario):
+    def __init__(self, member_count=7, version=3):
+        super().__init__(member_count, version=version)
+
     def create_own_change(self, state, time_ms=0, node_id=NODE_ID):
         return create_own_state_record(self.consortium, self.ledger.head, node_id, state, time_ms)
 
@@ -110,14 +118,17 @@ def test_node_does_not_undo_a_state_that_the_admin_key_set(scenario, steps):
     scenario.assert_refused(scenario.create_own_change("lost", DAY_MS), (RefusedError, DuplicateRecordError))
 
 
-def test_node_stays_lost_after_a_proposal_has_retired_it(scenario):
+@pytest.mark.parametrize("version", [3, 4])
+def test_node_stays_lost_after_a_proposal_has_retired_it(version):
+    scenario = NodeScenario(version=version)
     scenario.commit(scenario.create_declaration("validators"))
     scenario.commit_changes(SetRoles(OWNER, removed=("storage",)))
     scenario.commit_changes(SetRoles(OWNER, added=("storage",)))
     scenario.assert_refused(scenario.create_own_change("active", DAY_MS), match="no automatic declaration")
 
 
-def test_node_returns_beside_a_replacement_with_its_address_only_from_version_4(scenario):
+def test_node_returns_beside_a_replacement_with_its_address_only_from_version_4():
+    scenario = NodeScenario(version=4)
     scenario.commit(scenario.create_declaration("validators"))
     address = scenario.config.nodes[NODE_ID].endpoint.address
     scenario.commit(scenario.create_edit(OWNER, *list_node_additions(OWNER, [2], address)))
@@ -136,8 +147,10 @@ def test_loss_record_of_version_2_permits_no_reinstatement_and_version_3_refuses
     scenario.assert_refused(record, InvalidInputError, "takes no node_loss")
 
 
-@pytest.mark.parametrize("declarer", ["node", "validators"])
-def test_automatic_change_stores_no_whole_config_and_every_config_stays_readable(scenario, declarer):
+@pytest.mark.parametrize(("declarer", "version"), [("node", 3), ("validators", 3), ("validators", 4)])
+def test_automatic_change_stores_no_whole_config_and_every_config_stays_readable(declarer, version):
+    scenario = NodeScenario(version=version)
+
     def list_config_rows():
         return [key for key in scenario.ledger.store.values if key.startswith(Table.CONFIG.value)]
 
@@ -164,9 +177,9 @@ def test_changes_use_the_nodes_budget_and_neither_the_budget_nor_the_sequence_of
     scenario.commit(admin_change)
 
 
-@pytest.mark.parametrize("declarer", ["node", "validators"])
-def test_declaration_leaves_room_for_a_blob(declarer):
-    scenario = NodeScenario(4)
+@pytest.mark.parametrize(("declarer", "version"), [("node", 3), ("validators", 3), ("validators", 4)])
+def test_declaration_leaves_room_for_a_blob(declarer, version):
+    scenario = NodeScenario(4, version)
     assert (scenario.config.storage.code.shard_count, scenario.config.storage.member_cap) == (3, 1)
     for node_id in (0, 1, 2):
         scenario.commit(scenario.create_declaration(declarer, node_id=node_id))
@@ -202,8 +215,9 @@ def test_nodes_of_the_only_failed_member_wait_although_they_have_the_spare_slot(
     scenario.assert_refused(scenario.create_own_change("active", node_id=0), match="may reinstate")
 
 
-def test_validators_declare_a_node_whose_shards_can_move_although_no_new_blob_fits():
-    scenario = NodeScenario(4)
+@pytest.mark.parametrize("version", [3, 4])
+def test_validators_declare_a_node_whose_shards_can_move_although_no_new_blob_fits(version):
+    scenario = NodeScenario(4, version)
     for node_id in range(4):
         scenario.commit(create_state_record(scenario.consortium, scenario.ledger.head, node_id, "lost"))
     scenario.commit(scenario.create_declaration("validators", node_id=4))
@@ -225,3 +239,52 @@ def test_outage_of_most_nodes_leaves_the_next_members_failure_room_without_any_w
     assert len(commit_accepted_records(partial(scenario.create_declaration, "validators"))) == 3
     members = commit_accepted_records(partial(scenario.create_own_change, "active"))
     assert min(len({index % 6 for index in members - {absent}}) for absent in members) == 3
+
+
+def create_early_record(scenario, state="active", tag=Tag.EARLY_REINSTATEMENT):
+    record, times_ms = scenario.create_own_change(state), dict.fromkeys(range(7), 0)
+    votes, _ = sign_timed_votes(scenario.consortium, scenario.config, tag, record.change, times_ms)
+    return replace(record, votes=votes, is_early=True)
+
+
+def test_only_early_votes_end_the_wait(scenario):
+    scenario.commit(scenario.create_declaration("validators"))
+    scenario.assert_refused(create_early_record(scenario, tag=Tag.NODE_CHANGE_TIME), IntegrityError)
+    scenario.assert_refused(replace(create_early_record(scenario), is_early=False), match="may reinstate")
+    scenario.commit(create_early_record(scenario))
+    assert scenario.config.nodes[NODE_ID].state == "active"
+    scenario.assert_refused(create_early_record(scenario, "lost"), match="no declaration by the validators")
+
+
+def test_node_that_has_declared_itself_lost_keeps_its_wait(scenario):
+    scenario.commit(scenario.create_declaration("node"))
+    scenario.assert_refused(create_early_record(scenario), match="no declaration by the validators")
+
+
+def test_version_4_takes_only_a_reinstatement_that_the_node_and_a_quorum_have_signed():
+    scenario = NodeScenario(version=4)
+    for state in ("lost", "draining"):
+        scenario.assert_refused(scenario.create_own_change(state), InvalidInputError)
+    scenario.assert_refused(scenario.create_own_change("active"), match="no automatic declaration")
+    scenario.commit(scenario.create_declaration("validators"))
+    scenario.assert_refused(create_early_record(scenario), InvalidInputError)
+    record = scenario.create_own_change("active")
+    scenario.assert_refused(replace(record, signature=bytes(64)), match="signature")
+    arguments = scenario.consortium, scenario.config, Tag.NODE_CHANGE_TIME, record.change
+    votes = sign_timed_votes(*arguments, dict.fromkeys(range(4), 0))
+    scenario.assert_refused(OwnNodeStateRecord(record.change, record.signature, *votes), IntegrityError)
+    scenario.commit(record)
+    scenario.commit(scenario.create_declaration("validators"))
+    scenario.assert_refused(record, DuplicateRecordError)
+    scenario.set_state_as_admin("lost")
+    scenario.assert_refused(scenario.create_own_change("active"), match="no automatic declaration")
+
+
+def test_version_4_limits_a_nodes_returns_by_its_own_budget():
+    scenario = NodeScenario(version=4)
+    for _ in range(16):
+        scenario.commit(scenario.create_declaration("validators"))
+        scenario.commit(scenario.create_own_change("active"))
+    scenario.commit(scenario.create_declaration("validators"))
+    scenario.assert_refused(scenario.create_own_change("active"), match=NODE_CHANGES.name)
+    assert CONFIG_CHANGES.get_usage(scenario.ledger.tables, OWNER) == 0

@@ -8,13 +8,12 @@ from fedvault.formats.blobs import Code
 from fedvault.formats.round_ids import DEFAULT_TASK
 from tests.support.governance import build_task_creation
 from tests.support.ledger_scenario import Scenario
-from tests.support.repair import create_loss_record, create_own_state_record, create_state_record
+from tests.support.repair import create_loss_record, create_state_record
 
 # The nodes of member-04 and member-05, which are alone in their regions.
 NODE_IDS = (8, 9, 10, 11)
 CHANGES = {
     "validators": create_loss_record,
-    "node": lambda *arguments: create_own_state_record(*arguments, "lost"),
     "owner": lambda *arguments: create_state_record(*arguments, "lost"),
     "drain": lambda *arguments: create_state_record(*arguments, "draining"),
 }
@@ -83,7 +82,7 @@ def test_drain_that_would_halt_a_decided_round_is_refused():
     scenario.commit(drain)
 
 
-@pytest.mark.parametrize("kind", ["validators", "node", "owner"])
+@pytest.mark.parametrize("kind", ["validators", "owner"])
 def test_decided_round_ends_once_a_loss_leaves_no_room_for_its_replaced_code(kind):
     scenario = create_scenario(Code(4, 2))
     scenario.commit_changes(formats.SetParameters(code=Code(3, 2)))

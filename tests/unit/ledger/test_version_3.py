@@ -7,7 +7,7 @@ from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import AnnulRevocation, RollBack
 from fedvault.formats.masking import RoundNorms
-from fedvault.formats.repair import ExpiringNodeLossRecord, TimedNodeLossRecord
+from fedvault.formats.repair import ExpiringNodeLossRecord, ShardLossRecord, TimedNodeLossRecord
 from fedvault.formats.round_records import (
     AttestationEvidenceRecord,
     EvidenceRecord,
@@ -36,7 +36,7 @@ def scenario(monkeypatch):
 
 def test_earlier_versions_have_no_rule_for_the_new_records():
     added = {MaskedUpdateRecord, MaskedModelRecord, FailureRecord, LogLossRecord}
-    added |= {KeyedEvidenceRecord, ExpiringNodeLossRecord}
+    added |= {KeyedEvidenceRecord, ExpiringNodeLossRecord, ShardLossRecord}
     assert (
         RULES_BY_VERSION[4].keys() - {kind for version in (1, 2, 3) for kind in RULES_BY_VERSION[version]}
         == added

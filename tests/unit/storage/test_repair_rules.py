@@ -348,8 +348,6 @@ def test_dead_node_is_declared_lost_while_only_an_earlier_code_fits(store):
     store.change_parameters(code=Code(4, 2))
     for node_id in (6, 7, 8):
         store.set_state(node_id, "lost")
-    with pytest.raises(RefusedError, match="cannot hold 6 shards"):
-        store.ledger.check_record(create_own_state_record(store.consortium, store.ledger.head, 9, "lost"))
     store.commit(create_loss_record(store.consortium, store.ledger.head, 9))
 
 
@@ -357,7 +355,6 @@ def test_declared_node_returns_without_a_wait_while_the_code_in_force_does_not_f
     store.change_parameters(code=Code(4, 2))
     for node_id in (6, 7, 8, 9):
         store.commit(create_loss_record(store.consortium, store.ledger.head, node_id))
-    for node_id in (6, 8):
+    for node_id in (6, 7, 8, 9):
         store.commit(create_own_state_record(store.consortium, store.ledger.head, node_id, "active"))
-    with pytest.raises(RefusedError, match="may reinstate itself in"):
-        store.ledger.check_record(create_own_state_record(store.consortium, store.ledger.head, 9, "active"))
+    assert {node.state for node in store.ledger.head.config.nodes.values()} == {"active"}

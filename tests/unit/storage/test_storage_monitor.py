@@ -8,15 +8,17 @@ from unittest import mock
 import pytest
 
 from fedvault.errors import RefusedError, UnavailableError
+from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import SetParameters
-from fedvault.formats.repair import NodeStateChange
-from fedvault.formats.storage_requests import DateNodeChange, ReportNode
+from fedvault.formats.repair import LossClaim, NodeStateChange
+from fedvault.formats.storage_requests import BlobName, DateNodeChange, ReportNode
 from fedvault.network.pool import ConnectionPool
+from fedvault.services.validator import node_check
 from fedvault.services.validator.storage_monitor import StorageMonitor
 from tests.support.consortium import Consortium, get_key
 from tests.support.governance import commit_changes
 from tests.support.node_faults import find_first_vote_minute
-from tests.support.repair import create_loss_record, create_state_record
+from tests.support.repair import create_loss_record, create_state_record, create_update_on_nodes
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 
@@ -30,18 +32,20 @@ def test_probes_before_a_reinstatement_give_no_vote_against_the_reinstated_node(
     commit_changes(consortium, ledger, SetParameters(lost_after_seconds=1))
     reporter, report = get_key("member-02", "validator").public_key, ReportNode(0, None)
 
-    async def wait_for_vote(monitor):
+    async def wait_for_vote(monitor, sequence):
         while (vote := await monitor.answer(reporter, report)) is None:
             await asyncio.sleep(0.05)
-        return vote
+        value = (LossClaim(0, ledger.head.state.epoch, sequence), ledger.head.state.period), vote.time_ms
+        key = get_key("member-01", "validator").public_key
+        assert vote.signature == consortium.sign(key, Tag.NODE_LOSS, value)
 
     async def run_monitor():
         monitor = StorageMonitor(ledger, None, get_key("member-01", "validator"), None)
-        assert (await wait_for_vote(monitor)).claim.sequence == 0
+        await wait_for_vote(monitor, 0)
         for state in ("lost", "active"):
             consortium.commit(ledger, create_state_record(consortium, ledger.head, 0, state))
         assert await monitor.answer(reporter, report) is None
-        assert (await wait_for_vote(monitor)).claim.sequence == 1
+        await wait_for_vote(monitor, 1)
         await monitor.close()
 
     asyncio.run(run_monitor())
@@ -57,8 +61,16 @@ def test_vote_needs_one_fault_that_lasts_for_lost_after_seconds(monkeypatch, fau
     assert (find_first_vote_minute(monkeypatch, faults_by_minute) is not None) == has_vote
 
 
+def test_failed_challenges_give_no_vote_against_the_node(monkeypatch):
+    assert find_first_vote_minute(monkeypatch, [1] * 1440, counts_shard_votes=False) is None
+
+
+def test_shard_without_enough_sources_gets_no_vote(monkeypatch):
+    assert find_first_vote_minute(monkeypatch, [1] * 120, sources=[2]) is None
+
+
 def test_restarts_do_not_excuse_a_node_that_keeps_lacking_a_shard(monkeypatch):
-    """A failed fsync stops the node at each restoration, which also resets its own timer."""
+    """A failed fsync stops the node at each restoration."""
     assert find_first_vote_minute(monkeypatch, [1, None, None] * 480) == 91
 
 
@@ -69,7 +81,7 @@ def test_owner_cannot_restart_the_timer_of_a_dead_node(monkeypatch, ready_minute
     async def call_node(*arguments, **options):
         if read_loop_time() // 60 not in ready_minutes:
             raise UnavailableError("the node is down")
-        return mock.Mock(state="ready")
+        return mock.Mock(state="ready", gauges={})
 
     monkeypatch.setattr(ConnectionPool, "call", call_node)
     consortium = Consortium(6)
@@ -109,8 +121,10 @@ def test_probe_for_a_reinstatement_ends_the_outage(monkeypatch):
         time_ms = int(1000 * time.time()) + 86_400_000
         consortium.commit(ledger, create_loss_record(consortium, ledger.head, 0, time_ms=time_ms))
         await asyncio.sleep(270)
-        request = DateNodeChange(NodeStateChange(0, "active", 0), 0, False)
-        with mock.patch.object(ConnectionPool, "call", mock.AsyncMock(return_value=mock.Mock(state="ready"))):
+        request = DateNodeChange(NodeStateChange(0, "active", 0), 0)
+        with mock.patch.object(
+            ConnectionPool, "call", mock.AsyncMock(return_value=mock.Mock(state="ready", gauges={}))
+        ):
             await monitor.answer(ledger.head.config.nodes[0].endpoint.public_key, request)
         consortium.commit(ledger, create_state_record(consortium, ledger.head, 0, "active"))
         minute_count = await count_minutes_until_vote(monitor)
@@ -118,3 +132,63 @@ def test_probe_for_a_reinstatement_ends_the_outage(monkeypatch):
         return minute_count
 
     assert run_in_virtual_time(time_second_outage())[0] == 31
+
+
+@pytest.mark.parametrize(
+    ("is_lost", "state", "status", "expected_error"),
+    [
+        (True, "active", None, "failed a probe"),
+        (True, "active", mock.Mock(state="recovering", gauges={}), "failed a probe"),
+        (True, "active", mock.Mock(state="ready", gauges={"has_unwritable_shards": 1}), "cannot write"),
+        (True, "active", mock.Mock(state="ready", gauges={}), None),
+        (False, "active", mock.Mock(state="ready", gauges={}), "may only reinstate itself"),
+        (False, "lost", mock.Mock(state="ready", gauges={}), "may only reinstate itself"),
+    ],
+)
+def test_validator_votes_only_for_the_return_of_a_lost_node_that_passes_its_probe(
+    monkeypatch, is_lost, state, status, expected_error
+):
+    monkeypatch.setattr(
+        ConnectionPool, "call", mock.AsyncMock(side_effect=[status or UnavailableError("down")])
+    )
+    consortium = Consortium(4)
+    ledger = consortium.create_ledger()
+    if is_lost:
+        consortium.commit(ledger, create_loss_record(consortium, ledger.head, 0))
+
+    async def request_vote():
+        monitor = StorageMonitor(ledger, mock.AsyncMock(), get_key("member-01", "validator"), None)
+        request = DateNodeChange(NodeStateChange(0, state, 0), 0)
+        return await monitor.answer(ledger.head.config.nodes[0].endpoint.public_key, request)
+
+    if expected_error:
+        with pytest.raises(RefusedError, match=expected_error):
+            asyncio.run(request_vote())
+    else:
+        assert asyncio.run(request_vote()).signature
+
+
+def test_reports_have_a_quota_for_each_reporter_and_only_a_validator_displaces_its_own(monkeypatch):
+    """Each reporter names 6 shards that the node lacks, all of its own sender."""
+    consortium = Consortium(4)
+    ledger = consortium.create_ledger()
+    for _ in range(6):
+        head = ledger.head
+        updates = [create_update_on_nodes(consortium, head, name, [0, 2, 4]) for name in head.config.trainers]
+        consortium.commit(ledger, *updates, consortium.create_close(head))
+        consortium.commit(ledger, consortium.create_model(ledger.head))
+    check = node_check.NodeCheck(ledger, None, get_key("member-01", "validator").public_key, 0)
+    reporters = [("member-02", "storage-0"), ("member-02", "validator"), ("member-03", "storage-0")]
+    for index, reporter in enumerate(reporters):
+        peer = ledger.head.config.identities[get_key(*reporter).public_key]
+        for round_number in range(1, 7):
+            check.add_report(peer, BlobName(round_number, f"member-0{index}"))
+    monkeypatch.setattr(node_check, "probe_node", mock.AsyncMock(side_effect=UnavailableError("no shard")))
+    monkeypatch.setattr(node_check, "find_confirming_holders", mock.AsyncMock(return_value=[2, 4]))
+    for _ in range(2):
+        asyncio.run(check.check_shards(1800))
+    assert set(check.overdue_claims) == {
+        *(BlobName(number, sender) for number in (1, 2, 3, 4) for sender in ("member-00", "member-02")),
+        *(BlobName(number, "member-01") for number in (3, 4, 5, 6)),
+    }
+    assert check.list_collected_blobs() == [BlobName(number, "member-00") for number in (1, 2, 3, 4)]

@@ -11,7 +11,6 @@ from fedvault.cli.client import open_client
 from fedvault.cli.options import ROUND_NUMBER, client_options, format_examples, round_options
 from fedvault.cli.output import format_bytes, format_records, format_table, print_result, show_progress
 from fedvault.errors import IntegrityError
-from fedvault.runtime.dates import format_time
 
 if TYPE_CHECKING:
     from fedvault.client.storage_status import NodeStatus, StorageStatus
@@ -23,7 +22,6 @@ def _list_problems(node: "NodeStatus") -> list[str]:
     conditions = {
         str(node.state): node.state != "active",
         f"declared by the {node.declared_by}": node.declared_by,
-        f"may return at {format_time(node.reinstatable_at or 0)}": node.reinstatable_at,
         "unreachable or recovering": node.state != "lost" and not node.is_reachable,
         f"{node.damaged_count} damaged": node.damaged_count,
         "full": node.is_full,

@@ -213,10 +213,6 @@ class AssignmentDatabase(DatabaseFile):
         query = "SELECT count(*) FROM assigned INDEXED BY damaged WHERE is_damaged"
         return int(self.execute(query).fetchone()[0])
 
-    def sum_damaged_bytes(self) -> int:
-        query = "SELECT total(size) FROM assigned INDEXED BY damaged WHERE is_damaged"
-        return int(self.execute(query).fetchone()[0])
-
     def list_invalid(self, limit: int) -> list[Position]:
         query = f"SELECT round, member FROM assigned WHERE retry_at = {NEVER} LIMIT ?"
         return self._select_positions(query, limit)

@@ -8,7 +8,7 @@ from contextlib import suppress
 from fedvault.errors import FedvaultError
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.state import BlobEntry
-from fedvault.formats.storage_requests import BlobName, ChallengeShard, LossVote, ReportNode
+from fedvault.formats.storage_requests import BlobName, ChallengeShard, ReportNode, TimedVote
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.node_probes import (
     compute_probe_interval,
@@ -77,7 +77,7 @@ class Challenger:
         name = BlobName(*get_position(entry.blob.header)) if entry else None
         for validator in validators.endpoints[:REPORTED_VALIDATOR_COUNT]:
             with suppress(FedvaultError):
-                call = validators.call(validator, ReportNode(node_id, name), LossVote | None)
+                call = validators.call(validator, ReportNode(node_id, name), TimedVote | None)
                 await run_with_timeout(call, REPLY_TIMEOUT_SECONDS)
 
     async def _wait_intervals(self, interval_count: int) -> None:
@@ -102,6 +102,8 @@ class Challenger:
         """Pause, then probe one random node, and one suspect again with the blob that it failed."""
         node = self._node
         await self._wait_intervals(1)
+        if node.has_unwritable_shards:
+            await self._report_node(node.node_id, None)
         config = node.replica.config
         candidates = [
             node_id
@@ -114,7 +116,7 @@ class Challenger:
             if node_id in candidates and not (entry and entry.blob in node.replica.erased_blobs)
         }
         probes = dict([secrets.choice(list(self.suspects.items()))]) if self.suspects else {}
-        # A suspect gets other blobs too, because validators ignore one that nobody can repair.
+        # A suspect gets other blobs too, because a failed challenge moves only its own shard.
         if candidates:
             node_id = secrets.choice(candidates)
             probes[node_id] = self._select_shared_blob(node_id)
@@ -135,8 +137,10 @@ class Challenger:
                     name = config.nodes[node_id].name
                     logger.warning("%s failed a parity check of %s", name, describe_blob(header))
                 self._unproven_shards[node_id] = position
-                if header.is_model:
-                    await self._report_node(node_id, entry)
+        if header.is_model or node.replica.is_masked_round(header.task, header.round_number):
+            # A holder that lacks its chunk can also refuse to answer, or make every group fail.
+            unproven = (item for item in entry.holders if not results.get(item))
+            await asyncio.gather(*(self._report_node(node_id, entry) for node_id in unproven))
 
     def find_unproven_shards(self) -> dict[int, BlobEntry]:
         """Map each node that has failed a parity check to that blob, until it passes or the shard moves."""
@@ -152,7 +156,7 @@ class Challenger:
     async def check_parity(self) -> None:
         """Pause, then check the parity of one random blob, and of one that a holder has failed.
 
-        Other holders can cause a failure. Validators can tell only for a model, of which they demand a chunk.
+        Other holders can cause a failure. Validators can tell only from a chunk of a model or masked update.
         """
         await self._wait_intervals(PROBE_INTERVALS_PER_PARITY_CHECK)
         if unproven := list(self.find_unproven_shards().values()):

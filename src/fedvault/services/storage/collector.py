@@ -109,7 +109,7 @@ class Collector:
         if proven_count >= code.data_shards and proven_count > code.parity_shards:
             return True
         # The blob is invalid, or at least `parity_shards` holders are faulty. Only with more of them does it
-        # need this file, so the blob's own sender has a quota of such files, and correct repairers keep theirs.
+        # need this file, so such files have a quota for each blob's sender, and use up no repairer's.
         self._database.replace_sender(key, f"{entry.blob.header.member} (unproven)")
         is_above_quota = self._database.count_sender_shards(key) > MAX_RETAINED_SHARDS_PER_SENDER
         return is_above_quota or await self._has_later_copy(key, entry)

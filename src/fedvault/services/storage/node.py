@@ -2,9 +2,7 @@
 
 import asyncio
 import logging
-import math
 import sys
-import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager
@@ -19,7 +17,6 @@ from fedvault.formats.requests import BlobQuery
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import ChallengeAnswer, ChallengeShard
-from fedvault.ledger.node_states import compute_reinstatement_time
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.node_probes import create_challenge_hasher
@@ -95,10 +92,8 @@ class NodeContext:
         # Shards that are being received or written, which the collector must not touch.
         self.incoming: Counter[ShardKey] = Counter()
         self.counters: Counter[str] = Counter()
-        # A lower bound of the validators' Unix time minus the event loop's time.
-        self._min_clock_offset = -math.inf
-        # Whether the validators have declared this node lost, and its probes find no room for a blob.
-        self.is_needed_for_blobs = False
+        # Whether the validators have declared this node lost, and it has stopped waiting for the moves.
+        self.is_reinstatement_due = False
         # Whether the ledger has refused to void the receipts of an earlier disk.
         self.has_stale_receipts = False
 
@@ -109,25 +104,13 @@ class NodeContext:
 
     @property
     def can_repair_in_place(self) -> bool:
-        """A lost node leaves its shards to the moves, until only those shards delay its reinstatement."""
+        """A lost node leaves its shards to the moves, until its reinstatement is due."""
         return self.replica.config.nodes[self.node_id].state != "lost" or self.is_reinstatement_due
 
     @property
-    def is_reinstatement_due(self) -> bool:
-        return self.is_needed_for_blobs or self.has_wait_ended
-
-    @property
-    def has_wait_ended(self) -> bool:
-        config = self.replica.config
-        due_time = compute_reinstatement_time(config, config.nodes[self.node_id])
-        return due_time is not None and self.estimate_ledger_time() >= due_time
-
-    def estimate_ledger_time(self) -> float:
-        """Return the Unix time. The date of this node's last state change corrects a clock that is behind."""
-        now = asyncio.get_running_loop().time()
-        if history := self.replica.config.nodes[self.node_id].loss_history:
-            self._min_clock_offset = max(self._min_clock_offset, history.changed_ms / 1000 - now)
-        return max(time.time(), now + self._min_clock_offset)
+    def has_unwritable_shards(self) -> bool:
+        """Whether the node lacks shards and cannot write. It then fails probes, so that they move."""
+        return self.files.has_write_failure and bool(self.database.list_damaged(1))
 
     def has_enough_sources(self, entry: BlobEntry) -> bool:
         """Return False if too many holders are known to be down to rebuild a shard, or to copy one.

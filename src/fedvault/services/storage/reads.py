@@ -208,7 +208,8 @@ class Reads:
         node, blob = self._node, request.blob
         _authorize_challenge(peer)
         if request.includes_chunk:
-            if peer.role != "validator" or not blob.header.is_model:
+            is_masked = node.replica.is_masked_round(blob.header.task, blob.header.round_number)
+            if peer.role != "validator" or not (blob.header.is_model or is_masked):
                 raise RefusedError(f"{peer.name} may not demand a chunk of {describe_blob(blob.header)}")
             await authorize_read(node, replace(peer, role="member"), blob, None)
         stripes = _get_stripes(blob, request.first_stripe, request.stripe_count)

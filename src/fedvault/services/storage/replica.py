@@ -13,9 +13,7 @@ from fedvault.formats.definitions import Definition
 from fedvault.formats.encoding import decode
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry, FinishedTask, RevocationEntry, State
-from fedvault.formats.statements import Manifest
 from fedvault.ledger import proofs
 from fedvault.ledger.executor import apply_block
 from fedvault.ledger.heads import ChainHead, create_head
@@ -172,9 +170,6 @@ class LedgerReplica(ChainHead):
                     elif key.startswith(Table.TASK.value):
                         finished_tasks.append(finished := decode(value, FinishedTask))
                         self.database.put_property(f"task/{finished.config.task.name}", finished)
-                for record in block.records:
-                    if isinstance(record, ModelRecord):
-                        self._record_exclusions(record.attested.manifest)
             try:
                 proofs.verify_state(head.header, head.state)
             except IntegrityError as error:
@@ -218,15 +213,6 @@ class LedgerReplica(ChainHead):
             redundancy = compute_redundancy(config, entry, is_damaged)
             database.put_assignment(replace(current, is_damaged=is_damaged, redundancy=redundancy))
         database.put_unassigned_entry(entry)
-
-    def _record_exclusions(self, manifest: Manifest) -> None:
-        for position in ((manifest.round_id, item.member) for item in manifest.excluded):
-            if self.database.find_assignment(position):
-                self.database.put_property(format_property_name("excluded", position), True)
-
-    def is_excluded(self, position: Position) -> bool:
-        """Return whether the aggregators excluded that update while this node held a shard of it."""
-        return self.database.get_property(format_property_name("excluded", position)) is not None
 
     def _record_erasure(self, blob: Blob) -> None:
         """Give the blob's files to the collector. The blob is kept, because a backup may bring them back."""

@@ -5,15 +5,14 @@ Nobody can check a report of damage, so it must not entitle the reporter to the 
 
 import asyncio
 import time
-from collections import OrderedDict, defaultdict, deque
+from collections import defaultdict, deque
 
-from fedvault.errors import FedvaultError, IntegrityError, RefusedError, UnavailableError
+from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
 from fedvault.formats.config import Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.storage_requests import (
     MAX_SHARD_BODY_BYTES,
     DamageReport,
-    GetRebuildFailure,
     RebuildShard,
 )
 from fedvault.ledger.repairers import is_former_reader, select_repairers
@@ -22,7 +21,7 @@ from fedvault.network.turns import run_outside_turns
 from fedvault.remote.transfers import MIN_TRANSFER_BYTES_PER_SECOND, compute_transfer_timeout
 from fedvault.services.reply_slots import acquire_reply_slot
 from fedvault.services.storage.access import authorize_rebuild
-from fedvault.services.storage.assignments import Assignment, Position, get_position
+from fedvault.services.storage.assignments import Assignment
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.reads import get_body_stripes
 from fedvault.services.storage.rebuilder import Rebuilder, discard_drafts, write_chunks
@@ -33,8 +32,6 @@ from fedvault.shards.hashes import verify_table
 
 # A request's timeout allows this long for the repairer's reads, unless their pacing needs longer.
 MAX_REBUILD_SECONDS = 40.0
-# A failed rebuild is reported for `lost_after_seconds`, but at least until the holder's next retries.
-MIN_FAILURE_SECONDS = 300.0
 
 
 class Restorer:
@@ -46,10 +43,6 @@ class Restorer:
         self._waited_seconds: defaultdict[str, float] = defaultdict(float)
         # A member's lock is held until its shard is sent, which bounds the memory that it can occupy.
         self._member_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        # The blobs that no repairer could rebuild, and of which at least one found the encoding invalid.
-        self.possibly_invalid: set[Position] = set()
-        # By blob and shard index, oldest first: the time of the latest rebuild for a peer, if it has failed.
-        self._failure_times: OrderedDict[tuple[Position, int], float] = OrderedDict()
 
     async def _request_chunks(
         self, assignment: Assignment, repairer_id: int, stripes: range
@@ -126,32 +119,17 @@ class Restorer:
             except FedvaultError as error:
                 errors.append(error)
             else:
-                self.possibly_invalid.discard(assignment.position)
                 return drafts[0]
         await discard_drafts(drafts)
-        if any(isinstance(error, IntegrityError) for error in errors):
-            self.possibly_invalid.add(assignment.position)
         members = {config.node_owners[node_id].name for node_id in repairers}
         if len(members) > 1 and all(isinstance(error, IntegrityError) for error in errors):
             raise InvalidBlobError(f"the shards of {description} are not a valid encoding for any repairer")
         cause = f"; last failure: {errors[-1]}" if errors else ""
         raise UnavailableError(f"none of the {len(repairers)} repairers of {description} succeeded{cause}")
 
-    def _discard_old_failures(self) -> None:
-        seconds = max(MIN_FAILURE_SECONDS, self._node.replica.config.storage.lost_after_seconds)
-        while self._failure_times and next(iter(self._failure_times.values())) < time.monotonic() - seconds:
-            self._failure_times.popitem(last=False)
-
-    def has_rebuild_failed(self, peer: Identity, request: GetRebuildFailure) -> bool:
-        if peer.role not in ("validator", "storage"):
-            raise RefusedError(f"{peer.name} may not ask about a storage node's rebuilds")
-        self._discard_old_failures()
-        return (get_position(request.blob.header), request.shard_index) in self._failure_times
-
     async def _rebuild_shard(
         self, assignment: Assignment, report: DamageReport, stripes: range
     ) -> ShardImage:
-        key, images = (assignment.position, report.shard_index), None
         try:
             images = await self._rebuilder.obtain_shards(assignment, [report.shard_index], report, stripes)
         except InvalidBlobError:
@@ -159,12 +137,6 @@ class Restorer:
         except IntegrityError as error:
             # The caller takes the code `integrity` for an invalid blob, and this is only a source's fault.
             raise UnavailableError(str(error)) from None
-        finally:
-            self._failure_times.pop(key, None)
-            # A source that stalls until the request is cancelled also fails the rebuild.
-            if images is None:
-                self._failure_times[key] = time.monotonic()
-            self._discard_old_failures()
         image = images[report.shard_index]
         assert isinstance(image, ShardImage)
         return image

@@ -78,7 +78,7 @@ class StorageServer:
         self._model_pulls = ModelPulls(node, self._uploads, self._partial_uploads)
         self._model_duties = ModelDuties(node, self._relay, self._model_pulls)
         self._repairer, self._challenger, self._collector = Repairer(node), Challenger(node), Collector(node)
-        self._own_state = OwnStateController(node, self._repairer.jobs.restorer)
+        self._own_state = OwnStateController(node)
         self._scrubber = Scrubber(node, self._own_state)
         self.unverified_assignments = self._scrubber.unverified_assignments
         self.server = Server(
@@ -217,8 +217,6 @@ class StorageServer:
                 return await self._reads.read_shard(peer, request.request, request.report)
             case storage.RebuildShard():
                 return await self._repairer.jobs.restorer.answer_request(peer, request)
-            case storage.GetRebuildFailure():
-                return self._repairer.jobs.restorer.has_rebuild_failed(peer, request)
             case ExpectModel():
                 self._model_duties.expect_model(peer, request)
                 return None
@@ -256,6 +254,8 @@ class StorageServer:
         }
         if checks_disk and self._is_ready.is_set() and self._is_full():
             gauges["is_full"] = 1
+        if node.has_unwritable_shards:
+            gauges["has_unwritable_shards"] = 1
         if node.has_stale_receipts:
             gauges["has_stale_receipts"] = 1
         if data_loss_time := node.database.get_property(DATA_LOSS_PROPERTY):

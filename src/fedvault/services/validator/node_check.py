@@ -1,51 +1,69 @@
-"""Whether a reported storage node is at fault: not ready, or without a shard that it could rebuild."""
+"""A validator's challenges of the shards that one storage node is reported to lack."""
 
+import asyncio
 from collections import deque
 from contextlib import suppress
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
+from fedvault.formats.config import Identity
+from fedvault.formats.repair import ShardLossClaim
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry, RoundState
 from fedvault.formats.storage_requests import BlobName
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.masked_rows import find_masked_round
 from fedvault.ledger.prover import read_record_block
+from fedvault.ledger.repair import select_substitute
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import find_finished_task
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.missing_shards import MissingShards
-from fedvault.remote.node_probes import probe_node
+from fedvault.remote.node_probes import find_confirming_holders, probe_node
+from fedvault.runtime.tasks import gather_all
 
-MAX_REPORTS_PER_ORGANIZATION = 4
+MAX_REPORTS_PER_REPORTER = 4
 
 
 class NodeCheck:
     """A validator's repeated check of one node.
 
-    Only each organization's latest reports are kept, so false ones displace no others and cost bounded work.
+    Each organization has a quota of reports for its nodes and one for its validator, so false ones displace
+    no others and cost bounded work. A report stays until the node passes, or the shard moves or cannot move.
     """
 
     def __init__(self, ledger: Ledger, pool: ConnectionPool, public_key: bytes, node_id: int) -> None:
         self._ledger, self._pool, self._public_key, self._node_id = ledger, pool, public_key, node_id
         self._consortium_id = ledger.genesis.consortium_id
-        self._reported_blobs: dict[str, deque[BlobName]] = {}
-        # The blobs that counted against the node when it was last ready, the longest failing first.
-        self.failed_blobs: list[BlobName] = []
-        self.is_ready = True
+        # Concurrent chunks would share the node's link, so that false reports could make them all time out.
+        self._challenge_lock = asyncio.Lock()
+        # By role and organization.
+        self._reports: dict[tuple[str, str], deque[BlobName]] = {}
+        # The longest failing blob is first.
+        self._failed_seconds: dict[BlobName, float] = {}
+        # The shards that have failed for `lost_after_seconds`, and that the other holders could rebuild.
+        self.overdue_claims: dict[BlobName, ShardLossClaim] = {}
 
     @property
-    def is_undecided(self) -> bool:
-        return bool(self._reported_blobs)
+    def has_reports(self) -> bool:
+        return any(self._reports.values())
 
-    def add_report(self, organization: str, name: BlobName | None) -> None:
-        names = self._reported_blobs.setdefault(organization, deque(maxlen=MAX_REPORTS_PER_ORGANIZATION))
-        if name and name not in names:
+    def add_report(self, peer: Identity, name: BlobName) -> None:
+        """A validator repeats the reports for which it needs votes. Nodes would displace theirs too early."""
+        names = self._reports.setdefault(
+            (peer.role, peer.organization), deque(maxlen=MAX_REPORTS_PER_REPORTER)
+        )
+        if name not in names and (peer.role == "validator" or len(names) < MAX_REPORTS_PER_REPORTER):
             names.append(name)
+
+    def list_collected_blobs(self) -> list[BlobName]:
+        """Return the failing blobs that nodes have reported, up to this validator's quota at the others."""
+        reported = {name for (role, _), names in self._reports.items() if role == "storage" for name in names}
+        return [name for name in self._failed_seconds if name in reported][:MAX_REPORTS_PER_REPORTER]
 
     def _find_consistent_blob(self, name: BlobName) -> BlobEntry | None:
         """Return the entry of a model or of a round's input, whose encoding the aggregators have checked.
 
-        Nobody can rebuild a lost shard of an inconsistent blob, so its absence is no evidence against a node.
+        Nobody can rebuild a lost shard of an inconsistent blob, so a move would only damage another node.
         """
         ledger = self._ledger
         ended = ledger.tables.get(build_key(Table.ROUND, name.round_id), RoundState)
@@ -60,15 +78,17 @@ class NodeCheck:
 
     def _may_demand_chunk(self, header: BlobHeader) -> bool:
         """No other holder can falsify a chunk, but it is ciphertext, so this member must be a reader."""
-        config = self._ledger.head.config
-        identity = config.identities.get(self._public_key)
-        if identity is None or not header.is_model:
+        head, tables = self._ledger.head, self._ledger.tables
+        config, identity = head.config, head.config.identities.get(self._public_key)
+        if identity is None or not (
+            header.is_model or find_masked_round(tables, header.round_id, head.state.record_count)
+        ):
             return False
-        if finished := find_finished_task(self._ledger.tables, header.task):
+        if finished := find_finished_task(tables, header.task):
             config = config.add_task(finished.config)
         return identity.organization in config.for_task(header.task).trainers
 
-    async def _passes_probe(self, entry: BlobEntry | None) -> bool:
+    async def passes_probe(self, entry: BlobEntry | None = None) -> bool:
         node = self._ledger.head.config.nodes[self._node_id]
         includes_chunk = entry is not None and self._may_demand_chunk(entry.blob.header)
         with suppress(FedvaultError):
@@ -76,21 +96,41 @@ class NodeCheck:
             return True
         return False
 
-    async def is_at_fault(self) -> bool:
-        """While the node is not ready, `failed_blobs` and the reports wait for its return."""
-        self.is_ready = await self._passes_probe(None)
-        if not self.is_ready:
-            return True
-        candidates = [
-            *self.failed_blobs,
-            *(name for names in self._reported_blobs.values() for name in names),
-        ]
-        missing = MissingShards(self._pool, self._consortium_id, self._node_id)
-        self.failed_blobs, self._reported_blobs = missing.blobs, {}
-        for name in dict.fromkeys(candidates):
-            entry = self._find_consistent_blob(name)
-            if entry is None or self._node_id not in entry.holders or await self._passes_probe(entry):
-                continue
-            if await missing.add_blob(self._ledger.head.config, entry):
-                return True
-        return False
+    def _find_claim(self, name: BlobName) -> ShardLossClaim | None:
+        """Return None unless the node holds a shard of that blob, and the ledger would move it."""
+        head, entry = self._ledger.head, self._find_consistent_blob(name)
+        if entry and self._node_id in entry.holders:
+            claim = ShardLossClaim(entry, entry.holders.index(self._node_id), head.state.epoch)
+            with suppress(FedvaultError):
+                select_substitute(self._consortium_id, head.config, claim, head.state.period)
+                return claim
+        return None
+
+    async def _check_shard(self, name: BlobName, elapsed_seconds: float) -> None:
+        claim, config = self._find_claim(name), self._ledger.head.config
+        async with self._challenge_lock:
+            if claim is None or await self.passes_probe(claim.entry):
+                return self._discard_blob(name)
+        self._failed_seconds[name] = self._failed_seconds.get(name, -elapsed_seconds) + elapsed_seconds
+        if self._failed_seconds[name] >= config.storage.lost_after_seconds:
+            # An unreadable blob keeps its holders, whose owners may still restore their files.
+            sources = await find_confirming_holders(
+                self._pool, self._consortium_id, config, claim.entry, self._node_id
+            )
+            if len(sources) < claim.entry.blob.header.code.data_shards:
+                return self._discard_blob(name)
+            self.overdue_claims[name] = claim
+
+    def _discard_blob(self, name: BlobName) -> None:
+        self._failed_seconds.pop(name, None)
+        self.overdue_claims.pop(name, None)
+        for names in self._reports.values():
+            if name in names:
+                names.remove(name)
+
+    async def check_shards(self, elapsed_seconds: float) -> None:
+        """Challenge each reported shard, and add `elapsed_seconds` to the time of each that fails again."""
+        reported = dict.fromkeys(name for names in self._reports.values() for name in names)
+        for name in self._failed_seconds.keys() - reported.keys():
+            self._discard_blob(name)
+        await gather_all(self._check_shard(name, elapsed_seconds) for name in reported)
