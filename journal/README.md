@@ -89,6 +89,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2460 A second reading of the tests, after masks became the default](2460-a-second-reading-of-the-tests.md) | Forged updates, failed writes and faulty relays ran only in plaintext, and the simulator sent no outline. They now run, and pass. | Holds |
 | [2422 The initial bound and the delta of running statistics](2422-the-initial-bound-of-running-statistics.md) | Such a model's default bound is at least 32, and 8 bits are refused. No default suits every adapter. | Holds |
 | [2423 Near copies with dominant values](2423-near-copies-with-dominant-values.md) | The radius follows the values that a few outliers dominate. SGD after a rollback stays refused. | Holds |
+| [2440 A failed challenge moves a shard](2440-a-failed-challenge-moves-a-shard.md) | Only an outage loses a node, which returns without a wait. A quorum's failed challenges move one shard. | Holds |
 
 ## Ledger
 
@@ -256,15 +257,15 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [33 Rate and memory](33-repair-rate-and-memory.md) | A node runs three repairs, of which two read, from a separate buffer pool. | Revised by [195](195-shares-for-background-work.md) (all three read) |
 | [34 Blobs repaired twice](34-blobs-repaired-twice.md) | A blob with an unreachable holder waits up to 10 s after the latest declaration. | Holds |
 | [82 Repair on separate machines](82-repair-on-separate-machines.md) | The rate grew with the links, and missed the goal of 2 hours. | Superseded by [39](39-final-figures-on-separate-machines.md) |
-| [125 Loss needs a repairable blob](125-loss-needs-a-repairable-blob.md) | A failed challenge counts only if the node could have rebuilt the shard. | Revised by [520](520-nodes-return-by-themselves.md) (a node's own declaration) |
-| [520 Nodes return by themselves](520-nodes-return-by-themselves.md) | A node's own key declares it lost, and reinstates it after a wait that doubles. | Revised by [744](744-blobs-without-a-repairer.md) (the floor of active nodes) and [753](753-outages-outlast-a-reinstatement.md) (the loss timer) |
+| [125 Loss needs a repairable blob](125-loss-needs-a-repairable-blob.md) | A failed challenge counts only if the node could have rebuilt the shard. | Revised by [520](520-nodes-return-by-themselves.md) (a node's own declaration), and by [2440](2440-a-failed-challenge-moves-a-shard.md) |
+| [520 Nodes return by themselves](520-nodes-return-by-themselves.md) | A node's own key declares it lost, and reinstates it after a wait that doubles. | Revised by [744](744-blobs-without-a-repairer.md) (the floor of active nodes) and [753](753-outages-outlast-a-reinstatement.md) (the loss timer), and by [2440](2440-a-failed-challenge-moves-a-shard.md) |
 | [670 Config rows without the nodes' states](670-config-rows-without-node-states.md) | A change of a node's state stores no whole config, so one member adds at most 56 MB to the ledger in a day. | Holds |
 | [127 Challenges](127-challenges-without-ciphertext.md) | A holder answers with a hash keyed by a nonce, and sends no ciphertext. | Revised by [165](165-parity-checks.md) (lying holders) |
 | [128 Who may repair](128-who-may-repair.md) | The config and the blob's entry select who may read a blob for a repair. | Holds |
 | [129 Rules for relocations](129-rules-for-relocations.md) | A selected repairer signs a move to another member, and each member's moves of a blob are bounded. | Revised by [166](166-review-of-repair-rules.md) |
 | [130 Admitting repaired shards](130-admitting-repaired-shards.md) | A new holder confirms the move with a validator, and quotas count organizations. | Holds |
 | [165 Parity checks](165-parity-checks.md) | Masked terms of the code's equations expose a holder that lies, and reveal no ciphertext. | Revised by [521](521-forgeable-evidence.md) (a failure only raises an alert) |
-| [521 Forgeable evidence](521-forgeable-evidence.md) | A failed parity check only raises an alert. Repairs and uploads rank former readers last. | Holds |
+| [521 Forgeable evidence](521-forgeable-evidence.md) | A failed parity check only raises an alert. Repairs and uploads rank former readers last. | Revised by [2440](2440-a-failed-challenge-moves-a-shard.md) |
 | [166 Review of the repair rules](166-review-of-repair-rules.md) | Five faults were fixed. A member may take more moves of a blob while no other has a slot. | Holds |
 | [195 Shares for background work](195-shares-for-background-work.md) | While a round is active, repair, audits and maintenance each get a share of a node's rate. | Revised by [206](206-audits-and-repair-during-a-round.md) (the share of audits) |
 | [206 Audits and repair during a round](206-audits-and-repair-during-a-round.md) | Audits get 10% and a burst of two shards. A round cancels a repair's unpaced reads. | Revised by [230](230-pacing-by-bytes.md) |
@@ -665,7 +666,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1054](1054-client-reads-continue-after-a-failure.md) | A client's read started again after each connection reset | Holds |
 | [1055](1055-kept-update-after-its-round.md) | A kept update stayed in the home after its round | Superseded by [2070](2070-one-outbox-file.md) |
 | [1056](1056-erasure-of-uncertified-uploads.md) | An erasure left the shards of an interrupted upload | Holds |
-| [1057](1057-early-reinstatement.md) | No update was saved while returned nodes waited for their reinstatement | Holds |
+| [1057](1057-early-reinstatement.md) | No update was saved while returned nodes waited for their reinstatement | Revised by [2440](2440-a-failed-challenge-moves-a-shard.md) |
 | [1070](1070-second-reading-after-the-last-fixes.md) | A second reading of the tests after the last fixes | Holds |
 | [1071](1071-exclusions-during-a-slow-restart.md) | Exclusions while the store was still restarting | Holds |
 | [1072](1072-a-conflict-without-evidence.md) | A conflict without evidence | Holds |
@@ -688,9 +689,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1122](1122-erasure-during-an-open-round.md) | An erasure leaves an interrupted upload until its round ends | Holds |
 | [1220](1220-shard-files-name-their-fingerprint.md) | An erasure missed uploads of the open round, and those on a node without its database | Holds |
 | [1200](1200-every-start-voids-receipts.md) | The ledger accepted the receipts of restored backups | Holds |
-| [1201](1201-parity-before-a-deletion.md) | False confirmations got a shard's only real copy deleted | Holds |
+| [1201](1201-parity-before-a-deletion.md) | False confirmations got a shard's only real copy deleted | Revised by [2440](2440-a-failed-challenge-moves-a-shard.md) |
 | [1202](1202-idle-holders-take-over.md) | A repairer that worked only on other blobs delayed a blob by 2 hours | Holds |
-| [1203](1203-blocked-rebuilds.md) | A member that blocked repairs got a correct node declared lost | Holds |
+| [1203](1203-blocked-rebuilds.md) | A member that blocked repairs got a correct node declared lost | Revised by [2440](2440-a-failed-challenge-moves-a-shard.md) |
 | [1204](1204-two-faults-that-no-check-excludes.md) | Two faults that no check excludes | Holds |
 | [1222](1222-trainers-approve-their-own-composition.md) | Validators alone chose the trainers that approve a new reader | Holds |
 | [1221](1221-unwritten-access-lines.md) | A lost log or a kill lost lines of the access log | Holds |
@@ -779,7 +780,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [1500](1500-no-capacity-before-a-reinstatement.md) | `submit` failed with `no_capacity` while a reinstatement was pending | Holds |
 | [1501](1501-hedge-intervals-of-each-caller.md) | No test bounded the hedge interval that a caller passes | Holds |
 | [1502](1502-an-uploads-timeout-named-the-ledger.md) | The timeout of an upload named the ledger | Holds |
-| [1503](1503-a-cancelled-rebuild-counts-as-failed.md) | A cancelled rebuild counts as the repairer's failure | Holds |
+| [1503](1503-a-cancelled-rebuild-counts-as-failed.md) | A cancelled rebuild counts as the repairer's failure | Revised by [2440](2440-a-failed-challenge-moves-a-shard.md) |
 | [1504](1504-a-lagging-node-counted-as-room.md) | A node that could not follow the ledger counted as room for a blob | Holds |
 | [1505](1505-a-reinstatement-kept-the-outages-timer.md) | A node's return between two probes did not end its outage | Holds |
 | [1630](1630-a-refused-adapter-was-certified-later.md) | A refused adapter was certified by a later submission | Holds |
