@@ -44,6 +44,7 @@ PEFT_CONFIGS = {
     "oft": partial(peft.OFTConfig, r=0, oft_block_size=8, target_modules=["q_proj"]),
     "fourierft": partial(peft.FourierFTConfig, n_frequency=16),
     "layer_norms": partial(peft.LNTuningConfig),
+    "adaption_prompt": partial(peft.AdaptionPromptConfig, adapter_len=4, adapter_layers=2),
 }
 
 
@@ -254,6 +255,47 @@ def test_flower_trains_tied_weights_however_model_0_stores_them(cluster, tmp_pat
         model.load_state_dict(safetensors.torch.load_file(tmp_path / "global" / "model.safetensors"))
     else:
         safetensors.torch.load_model(model, tmp_path / "global" / "model.safetensors")
+
+
+@pytest.mark.parametrize("architecture", ["bert", "distilbert"])
+def test_flower_ties_the_head_to_a_vocabulary_that_is_smaller_than_the_positions(
+    cluster, tmp_path, monkeypatch, architecture
+):
+    sizes = {"hidden_size": 32, "num_hidden_layers": 1, "num_attention_heads": 4, "vocab_size": 96}
+    sizes |= {"intermediate_size" if architecture == "bert" else "hidden_dim": 48}
+    model = transformers.AutoModelForMaskedLM.from_config(
+        transformers.AutoConfig.for_model(architecture, **sizes)
+    )
+    model.save_pretrained(tmp_path / "model-0")
+    client = StateDictClient(model, dict.fromkeys(("input_ids", "labels"), torch.arange(8)[None]))
+    Task(cluster, tmp_path / "model-0").run_rounds(partial(run_flower, client), monkeypatch, 1)
+
+
+def test_flower_trains_a_model_with_renamed_tensors_from_its_state_dict(cluster, tmp_path, monkeypatch):
+    sizes = {"hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 1, "num_attention_heads": 4}
+    model = transformers.ViTForImageClassification(
+        transformers.ViTConfig(image_size=16, patch_size=8, **sizes)
+    )
+    model.save_pretrained(tmp_path / "checkpoint")
+    safetensors.torch.save_model(model, tmp_path / "model-0.safetensors")
+    train = partial(run_flower, StateDictClient(model, IMAGES))
+    with pytest.raises(InvalidInputError, match="create the task from the file of safetensors"):
+        train(home=cluster.get_home(MEMBER), task=Task(cluster, tmp_path / "checkpoint").name)
+    Task(cluster, tmp_path / "model-0.safetensors").run_rounds(train, monkeypatch, 1)
+
+
+def test_module_may_have_tensors_that_save_pretrained_leaves_out(tmp_path):
+    sizes = {
+        "d_model": 16,
+        "encoder_layers": 1,
+        "decoder_layers": 1,
+        "encoder_ffn_dim": 8,
+        "decoder_ffn_dim": 8,
+    }
+    config = transformers.MarianConfig(vocab_size=96, pad_token_id=0, decoder_start_token_id=1, **sizes)
+    (model := transformers.MarianMTModel(config)).save_pretrained(tmp_path)
+    spec, payload = create_spec(tmp_path)
+    assert build_payload(model, spec) == payload
 
 
 def test_flower_client_that_loads_no_array_is_refused(cluster, tmp_path):

@@ -103,6 +103,9 @@ def _index_base_parameters(model: Any, spec: AdapterSpec) -> dict[str, _BasePara
         if "token_adapter" in segments:
             shape = (_count_frozen_rows(shape[0], config["trainable_token_indices"]), *shape[1:])
         base_name = ".".join(item for item in segments if item not in ("base_layer", "token_adapter"))
+        if config.get("peft_type") == "ADAPTION_PROMPT":
+            # This method keeps each adapted attention module as the attribute `model` of its wrapper.
+            base_name = base_name.replace("attn.model.", "attn.")
         if layer_ranges := config.get("layer_replication"):
             base_name = _undo_replication(base_name, layer_ranges)
         rewrite = find_rewrite(model, name, str(config.get("init_lora_weights")).lower())

@@ -40,7 +40,7 @@ _STATISTIC_NAMES = {
 _COMPUTED_BUFFER_NAME = re.compile(r"(attn|attention)\.masked_bias$|rotary_emb\.inv_freq$")
 _CAUSAL_MASK_NAME = re.compile(r"(attn|attention)\.bias$")
 _EMBEDDING_NAME = re.compile(r"emb(?!ed_out)|wte|shared")
-_HEAD_NAME = re.compile(r"(head|decoder|out|output|output_layer|output_projection)\.weight$")
+_HEAD_NAME = re.compile(r"(head|decoder|out|output|output_layer|output_projection|vocab_projector)\.weight$")
 
 Sources = Mapping[str, TensorSource]
 
@@ -116,7 +116,8 @@ def guess_tied_name(name: str, spec: AdapterSpec) -> str | None:
         return next((item.name for item in spec.tensors if item.name == name.replace(".decoder.", ".")), None)
     embeddings = [item for item in spec.tensors if len(item.shape) == 2 and _EMBEDDING_NAME.search(item.name)]
     is_tied = embeddings and (_HEAD_NAME.search(name) or _EMBEDDING_NAME.search(name))
-    return max(embeddings, key=lambda item: item.shape).name if is_tied else None
+    # A table of positions can have more rows than a small vocabulary.
+    return max(embeddings, key=lambda item: ("pos" not in item.name, item.shape)).name if is_tied else None
 
 
 def _find_magnitude(source: TensorSource) -> float:

@@ -39,7 +39,11 @@ def export_state(model: Any, spec: AdapterSpec) -> dict[str, Any]:
     """Return the state dict under the names of a saved model, which Transformers may change at load."""
     state = model.state_dict()
     state = {name: state[key] for name, key in normalize_state_names(state).items()}
-    if all(tensor.name in state for tensor in spec.tensors) or not (inner := _find_transformers_model(model)):
+    names, inner = {tensor.name for tensor in spec.tensors}, _find_transformers_model(model)
+    # save_pretrained leaves out these tensors, which the model computes.
+    for name in set(getattr(inner, "_keys_to_ignore_on_save", None) or ()) - names:
+        state.pop(name, None)
+    if not inner or names <= state.keys():
         return state
     from transformers.core_model_loading import revert_weight_conversion
 

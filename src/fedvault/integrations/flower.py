@@ -30,6 +30,11 @@ if _HAS_TORCH := find_spec("torch") is not None:
     from fedvault.integrations.client_optimizers import observe_optimizers
     from fedvault.integrations.load_observer import LoadObserver
 
+_RENAMING_HINT = (
+    ". If Transformers renames or computes tensors when it loads this model, create the task from the file "
+    "of safetensors.torch.save_model"
+)
+
 _logger = logging.getLogger(__name__)
 
 
@@ -73,9 +78,11 @@ def _resolve_tensor_names(tensor_names: Sequence[str], spec: AdapterSpec) -> dic
             is_known = is_adapter or name in required or name in optional
             names[key] = name if is_known else guess_tied_name(name, spec) or name
     if different_names := (set(names.values()) - optional) ^ required:
+        source = "get_peft_model_state_dict(model)" if is_adapter else "model.state_dict()"
+        hint = _RENAMING_HINT if model_format.kind == "transformers" else ""
         raise InvalidInputError(
             f"tensor_names differs from the spec's {len(spec.tensors)} tensors in {min(different_names)}; "
-            f"expected list({'get_peft_model_state_dict(model)' if is_adapter else 'model.state_dict()'})"
+            f"expected list({source}){hint}"
         )
     return {key: names[key] for key in tensor_names}
 
