@@ -15,7 +15,7 @@ BaseConfig = dict[str, Any]
 
 _CONFIG_FILE = "config.json"
 # These can be long or name a private path, and no other field derives from them.
-_UNPINNED_FIELDS = ("id2label", "label2id", "task_specific_params", "quantization_config", "_name_or_path")
+_UNPINNED_FIELDS = ("id2label", "label2id", "task_specific_params", "quantization_config")
 # A script or Transformers sets these at load. Every other field is compared, also an unknown one.
 _IGNORED_FIELD = re.compile(
     "|".join(
@@ -37,14 +37,22 @@ _IGNORED_FIELD = re.compile(
 )
 
 
+def remove_source_paths(config: Mapping[str, Any]) -> BaseConfig:
+    """Remove `_name_or_path`, which can be a private path, also from the parts of a composite model."""
+    return {
+        name: remove_source_paths(value) if isinstance(value, dict) else value
+        for name, value in config.items()
+        if name != "_name_or_path"
+    }
+
+
 def read_base_config(directory: Path) -> BaseConfig | None:
     """Return the fields of a checkpoint's config.json that a spec pins, or None if it has no such file."""
     if not (path := directory / _CONFIG_FILE).is_file():
         return None
     with prefix_errors(path):
-        return {
-            name: value for name, value in sorted(read_config(path).items()) if name not in _UNPINNED_FIELDS
-        }
+        fields = remove_source_paths(read_config(path)).items()
+        return {name: value for name, value in sorted(fields) if name not in _UNPINNED_FIELDS}
 
 
 def _list_differences(actual: Mapping[str, Any], expected: Mapping[str, Any], prefix: str) -> Iterator[str]:
@@ -65,6 +73,27 @@ def _list_differences(actual: Mapping[str, Any], expected: Mapping[str, Any], pr
 def describe_file_differences(actual: BaseConfig, expected: BaseConfig) -> str:
     """Return the fields in which two results of `read_base_config` differ, or an empty string."""
     return "; ".join(_list_differences(actual, dict.fromkeys(actual) | expected, ""))
+
+
+def describe_checkpoint_differences(actual: BaseConfig, expected: BaseConfig) -> str:
+    """Like `describe_file_differences`, for the config.json of an update and that of model 0.
+
+    Another version of Transformers writes more or fewer of the fields that have their default, so only the
+    same version must write all of them. Version 5 has moved `rope_theta` into `rope_parameters`.
+    """
+
+    def add_rope_theta(config: BaseConfig) -> BaseConfig:
+        rope = config.get("rope_parameters")
+        return config | (
+            {"rope_theta": rope["rope_theta"]} if isinstance(rope, dict) and "rope_theta" in rope else {}
+        )
+
+    actual, expected = add_rope_theta(actual), add_rope_theta(expected)
+    is_same_version = actual.get("transformers_version") == expected.get("transformers_version", "")
+    names = expected.keys() if is_same_version else expected.keys() & actual.keys()
+    return describe_file_differences(
+        {name: actual.get(name) for name in names}, {name: expected[name] for name in names}
+    )
 
 
 def check_label_order(actual: object, expected: object) -> None:

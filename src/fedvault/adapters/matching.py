@@ -62,9 +62,10 @@ def remove_constants(sources: Sources, spec: AdapterSpec) -> dict[str, TensorSou
             removed[name], wrap_tensors({name: decompress_constant(constants[name])})[name]
         )
 
-    changed_names = [
-        name for name, item in removed.items() if math.prod(item.shape) > 1 and not is_unchanged(name)
-    ]
+    counters = {
+        name for name, item in removed.items() if math.prod(item.shape) <= 1 and item.dtype.kind in "iu"
+    }
+    changed_names = [name for name in removed if name not in counters and not is_unchanged(name)]
     if changed_names:
         _logger.warning(
             "ignoring the change of %s: every model keeps the values of model 0 in these",

@@ -14,7 +14,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedvault.adapters import matching
-from fedvault.adapters.base_config import check_label_order, describe_file_differences
+from fedvault.adapters.base_config import (
+    check_label_order,
+    describe_checkpoint_differences,
+    remove_source_paths,
+)
 from fedvault.adapters.checkpoints import (
     GENERATION_CONFIG_FILE,
     MODEL_CONFIG_FILE,
@@ -108,6 +112,14 @@ def read_saved_fingerprint(parent: object, spec: AdapterSpec) -> bytes | None:
     return None
 
 
+def add_origin(spec: AdapterSpec, path: Path | None) -> AdapterSpec:
+    """Return `spec`, which `path` defines, with the fingerprint of the model that was saved there, if any."""
+    model_format = get_model_format(spec)
+    if model_format.is_payload_saved or not (fingerprint := read_saved_fingerprint(path, spec)):
+        return spec
+    return replace_model_format(spec, replace(model_format, origin=fingerprint.hex()))
+
+
 def _check_config_file(directory: Path, spec: AdapterSpec) -> None:
     model_format = get_model_format(spec)
     if model_format.kind == "peft":
@@ -117,12 +129,7 @@ def _check_config_file(directory: Path, spec: AdapterSpec) -> None:
         directory / MODEL_CONFIG_FILE
     ).exists():
         with prefix_errors(path := directory / MODEL_CONFIG_FILE):
-            # Another version of Transformers writes more or fewer of the fields that have their default.
-            actual = read_config(path)
-            shared = actual.keys() & expected.keys()
-            if differences := describe_file_differences(
-                {name: actual[name] for name in shared}, {name: expected[name] for name in shared}
-            ):
+            if differences := describe_checkpoint_differences(actual := read_config(path), expected):
                 raise InvalidInputError(f"{differences}. Train with the config of the global model")
             check_label_order(actual.get("id2label"), expected.get("id2label"))
 
@@ -201,9 +208,7 @@ def _read_checkpoint_configs(directory: Path | None) -> dict[ConfigName, dict[st
             break
         with prefix_errors(directory / name):
             _check_link(directory / name)
-            # `_name_or_path` can be a private path.
-            fields = read_config(directory / name).items()
-            configs[name] = {key: value for key, value in sorted(fields) if key != "_name_or_path"}
+            configs[name] = dict(sorted(remove_source_paths(read_config(directory / name)).items()))
             check_no_code(configs[name])
     return configs
 

@@ -77,7 +77,8 @@ class ModelFormat(_Object, frozen=True):
     """The payload has a tensor's values divided by 2 ** its `scale_exponents` entry.
 
     A saved model has each tensor in its `dtypes` entry, or else in `dtype`, and 0 for each negative value
-    of a `nonnegative` one. `configs` has the JSON files of a Transformers checkpoint.
+    of a `nonnegative` one. `configs` has the JSON files of a Transformers checkpoint. `origin` is the
+    fingerprint of the model that was saved as model 0's files, whose rounding and scales give another one.
     """
 
     kind: ModelKind = "peft"
@@ -88,6 +89,7 @@ class ModelFormat(_Object, frozen=True):
     constants: tuple[Constant, ...] = ()
     aliases: dict[str, Alias] = {}
     configs: dict[ConfigName, dict[str, Any]] = {}
+    origin: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")] | None = None
 
     @property
     def is_payload_saved(self) -> bool:
@@ -125,7 +127,7 @@ def check_no_code(config: Mapping[str, Any]) -> None:
     if "peft_type" in config:
         _check_peft_paths(config)
     for name, value in _iterate_fields(config):
-        is_kernel = "_implementation" in name and not name.endswith("_autoset")
+        is_kernel = "_implementation" in name and not name.endswith(("_autoset", "cache_implementation"))
         if (name in _CODE_FIELDS and value) or (is_kernel and value not in _BUILTIN_IMPLEMENTATIONS):
             raise InvalidInputError(
                 f"field {name!r} is {json.dumps(value):.200}, expected no such field: it selects code or "
@@ -173,6 +175,11 @@ def get_model_format(spec: AdapterSpec) -> ModelFormat:
     except (InvalidInputError, ValueError, RecursionError) as error:
         raise InvalidInputError(f"the spec's {FORMAT_FIELD} is invalid: {error}") from error
     return model_format
+
+
+def get_origin_fingerprint(spec: AdapterSpec) -> bytes | None:
+    """It is the proposer's claim, so it counts only if such a model precedes model 0 in the ledger."""
+    return bytes.fromhex(origin) if (origin := get_model_format(spec).origin) else None
 
 
 def replace_model_format(spec: AdapterSpec, model_format: ModelFormat) -> AdapterSpec:

@@ -16,6 +16,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from safetensors.numpy import save_file
 
+from fedvault.adapters.base_config import read_base_config
 from fedvault.adapters.config import check_initial_config
 from fedvault.adapters.exports import decode_tensors
 from fedvault.adapters.payload import PayloadFile, PayloadLayout
@@ -157,6 +158,15 @@ def test_changed_integer_buffer_is_ignored_with_a_warning(spec, caplog):
     assert len(caplog.messages) == 1 and "position_ids" in caplog.text
 
 
+def test_changed_flag_and_range_observer_are_ignored_with_a_warning(tmp_path, caplog):
+    scalars = {"is_initialized": np.array(False), "observer.min_val": np.array(np.inf, np.float32)}
+    spec, payload = create_spec(save_checkpoint(tmp_path / "scalars", STATE | scalars))
+    assert build_payload(STATE | scalars, spec) == payload and not caplog.messages
+    scalars = {"is_initialized": np.array(True), "observer.min_val": np.array(-2, np.float32)}
+    assert build_payload(STATE | scalars, spec) == payload
+    assert "is_initialized" in caplog.text and "observer.min_val" in caplog.text
+
+
 def test_equal_tensors_that_may_be_copies_stay_separate(tmp_path):
     names = ["online.embed.weight", "target.embed.weight", "layers.0.weight", "layers.1.weight"]
     save_file({name: STATE["embed.weight"].copy() for name in names}, tmp_path / "copies.safetensors")
@@ -265,6 +275,29 @@ def test_config_of_another_library_version_is_accepted(tmp_path, spec):
     assert build_payload(save_checkpoint(tmp_path / "update", STATE, config=config), spec) == build_payload(
         STATE, spec
     )
+
+
+@pytest.mark.parametrize("fields", [{}, {"rope_theta": 1e4, "transformers_version": "4.50"}])
+def test_config_that_loads_with_another_rope_theta_is_refused(tmp_path, fields):
+    config = CONFIG | {"rope_parameters": {"rope_theta": 5e5}}
+    spec, payload = create_spec(save_checkpoint(tmp_path / "rope", STATE, config=config))
+    with pytest.raises(InvalidInputError, match=r"rope_theta is .*, expected 500000"):
+        build_payload(save_checkpoint(tmp_path / "update", STATE, config=CONFIG | fields), spec)
+    config = CONFIG | {"rope_theta": 5e5, "transformers_version": "4.50"}
+    assert build_payload(save_checkpoint(tmp_path / "update", STATE, config=config), spec) == payload
+
+
+def test_paths_of_a_composite_models_parts_are_not_pinned(tmp_path):
+    config = CONFIG | {"encoder": {"_name_or_path": "/private-study", "hidden_size": 32}}
+    directory = save_checkpoint(tmp_path / "composite", STATE, config=config)
+    pinned = get_model_format(create_spec(directory)[0]).configs["config.json"]
+    assert pinned["encoder"] == read_base_config(directory)["encoder"] == {"hidden_size": 32}
+
+
+def test_generation_config_may_select_a_cache(tmp_path):
+    directory = save_checkpoint(tmp_path / "gemma", STATE)
+    (directory / "generation_config.json").write_text('{"cache_implementation": "hybrid"}')
+    assert "hybrid" in create_spec(directory)[0].adapter_config
 
 
 CODE_FIELDS = [
