@@ -21,10 +21,11 @@ their two known issues stay, and their benchmark was not repeated.
 
 | Model and pixels | FedAvg | Before | Now |
 | --- | --- | --- | --- |
+| Fresh, to 1 | 0.0513, 0.0839, 0.0482 | 0.0496, 0.0821, 0.0477 | 0.0519, 0.0821, 0.0486 |
 | Fresh, to 255 | 0.0538, 0.0854, 0.0479 | 0.0616, 0.0901, 0.0574 | 0.0513, 0.0865, 0.0479 |
 | A stage of ResNet-50, to 1 | 0.0973, 0.1213, 0.0887 | 0.1142, 0.1380, 0.1024 | 0.0976, 0.1214, 0.0889 |
 
-Each mean is within FedAvg's range. Seed 2 is FedAvg's worst, and its two runs still end above that, by 1.3% and 0.1% instead of 5.5% and 14%.
+Each mean is within FedAvg's range. Seed 2 is FedAvg's worst, and two of its runs still end above that, by 1.3% and 0.1% instead of 5.5% and 14%.
 
 ## The delta
 

@@ -5,6 +5,8 @@ import pytest
 from safetensors.numpy import save_file
 
 from fedvault import RefusedError
+from fedvault.adapters.payload_files import read_model_fingerprint
+from fedvault.adapters.reader import create_spec
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli
 from tests.support import independent_verifier
@@ -186,6 +188,38 @@ def test_buffer_with_data_statistics_does_not_make_new_training_a_near_copy(crea
             client.submit_update(near_copy, parent=parent, timeout=TIMEOUT)
         update = train_site(parent, 0, 2 + parent.round_number)
         assert client.submit_update(update, parent=parent, timeout=TIMEOUT).round_number == parent.next_round
+
+
+def test_task_from_a_saved_model_inherits_its_revoked_inputs(create_cluster, tmp_path):
+    """Saving rounds the 16-bit tensors, and the new task gives the statistics other scales."""
+    cluster = create_cluster(model=save_checkpoint(tmp_path / "model-0", STATE))
+    parent = cluster.get_client().get_model()
+    model = submit_updates(cluster, parent, [train_state(parent.tensors, index) for index in range(4)])
+    model.save(tmp_path / "model-1")
+    parent = create_file_task(cluster, "second", tmp_path / "model-1")
+    assert parent.fingerprint != model.fingerprint
+    submit_updates(cluster, parent, [train_state(parent.tensors, 4 + index) for index in range(4)])
+    cluster.run_cli("revoke", "--round", 1, "--task", "default", "--reason", "test", home="member-00")
+    impact = cluster.run_cli("audit", "impact", "--round", 1, "--member", "member-00", "--task", "default")
+    assert impact["derived_tasks"] == {"second": [0, 1]}
+    (revoked,) = cluster.get_client(task="second").get_model(1).revoked_inputs
+    assert (revoked.task, revoked.round_number, revoked.member) == ("default", 1, "member-00")
+    cluster.run_cli("audit", "export", "--task", "second", "--round", 1, "--output", tmp_path / "bundle")
+    arguments = "audit", "verify", tmp_path / "bundle", "--genesis", cluster.genesis_path
+    assert "revoked" in run_cli(*arguments, expected_status=None).stdout
+
+
+@pytest.mark.parametrize("is_own_fingerprint", [False, True])
+def test_origin_that_is_no_earlier_model_is_ignored(create_cluster, tmp_path, is_own_fingerprint):
+    cluster = create_cluster()
+    save_file(STATE, path := tmp_path / "model-0.safetensors")
+    spec, payload = create_spec(path)
+    fingerprint = read_model_fingerprint(payload, spec) if is_own_fingerprint else bytes(32)
+    save_file(STATE, path, {"fedvault_fingerprint": fingerprint.hex()})
+    assert fingerprint.hex() in create_file_task(cluster, "second", path).spec.adapter_config
+    cluster.run_round()
+    cluster.run_cli("revoke", "--round", 1, "--task", "default", "--reason", "test", home="member-00")
+    assert cluster.get_client(task="second").get_model().warnings == []
 
 
 def test_cluster_init_takes_a_whole_model_without_a_base_model(tmp_path):

@@ -13,7 +13,9 @@ from fedvault.audit.chain import EndedRound
 from fedvault.audit.checks import Check, CheckError, run_check
 from fedvault.audit.reports import RevocationReport, RoundReport, RoundsReport, describe_anchor
 from fedvault.formats.blocks import Anchor
+from fedvault.formats.config import Config
 from fedvault.formats.genesis import Genesis
+from fedvault.formats.model_formats import get_origin_fingerprint
 from fedvault.formats.round_ids import RoundId
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import RevocationEntry
@@ -39,11 +41,13 @@ def verify_retractions(
     retractions: Retractions | None,
     first_index: int,
     manifests: Mapping[RoundId, Manifest | None],
+    configs: Iterable[Config] = (),
 ) -> AncestryGetter:
     """Check `retractions` against the verified `anchor`, and return the ancestries that they show.
 
     `manifests` are those of the export's own records. An export with any needs every revocation. Another one,
-    or one of release 0.2, needs those from `first_index` on.
+    or one of release 0.2, needs those from `first_index` on. Each of `configs` selects a task whose spec may
+    name its origin.
     """
     version = compute_anchor_version(genesis, anchor)
     if retractions is None:
@@ -58,11 +62,19 @@ def verify_retractions(
         verify_state(anchor.commit.header, retractions.state)
         if not (verify_revocations(link, entries, 0) or verify_revocations(link, entries, required_index)):
             raise CheckError(Check.RETRACTIONS, "the export omits a revocation")
-        return _verify_model_proofs(genesis, anchor, retractions, dict(manifests))
+        tasks = (item.task for item in configs)
+        saved_origins = {
+            task.name: get_origin_fingerprint(task.definition.spec) for task in tasks if task.definition
+        }
+        return _verify_model_proofs(genesis, anchor, retractions, dict(manifests), saved_origins)
 
 
 def _verify_model_proofs(
-    genesis: Genesis, anchor: Anchor, retractions: Retractions, manifests: dict[RoundId, Manifest | None]
+    genesis: Genesis,
+    anchor: Anchor,
+    retractions: Retractions,
+    manifests: dict[RoundId, Manifest | None],
+    saved_origins: Mapping[str, bytes | None],
 ) -> AncestryGetter:
     """A revoked update without a proof is reported too, so an omission hides none of the same task."""
     verify_later_records(genesis, anchor, retractions.model_proofs)
@@ -74,9 +86,11 @@ def _verify_model_proofs(
         manifest = proof.record.attested.manifest
         manifests[manifest.round_id] = manifest
         if manifest.model:
-            first_round = first_rounds.setdefault(manifest.model.fingerprint, manifest.round_id)
-            if manifest.round_number == 0 and first_round != manifest.round_id:
-                origins[manifest.task] = first_round
+            fingerprints = manifest.model.fingerprint, saved_origins.get(manifest.task)
+            earlier = [first_rounds[item] for item in fingerprints if item and item in first_rounds]
+            if manifest.round_number == 0 and earlier and earlier[0] != manifest.round_id:
+                origins[manifest.task] = earlier[0]
+            first_rounds.setdefault(manifest.model.fingerprint, manifest.round_id)
         else:
             # The next round may have used the same update before its revocation.
             decided_entries = [
@@ -161,7 +175,9 @@ def create_rounds_report(
     """Run the retractions check, and add its result to `reports`, which are those of `rounds`."""
     retractions, first_index = proof.retractions, proof.opening.state.record_count
     manifests = {ended.state.round_id: ended.manifest for ended in rounds}
-    get_ancestry = verify_retractions(genesis, proof.anchor, retractions, first_index, manifests)
+    get_ancestry = verify_retractions(
+        genesis, proof.anchor, retractions, first_index, manifests, [ended.config for ended in rounds[:1]]
+    )
     if retractions:
         reports = list(_add_retractions(reports, rounds, retractions, get_ancestry))
     warnings = list_warnings(retractions, (item.ancestry for item in reports))

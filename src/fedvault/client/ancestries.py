@@ -8,6 +8,7 @@ from functools import cache
 from fedvault.client.ledger_reads import fetch_revocations
 from fedvault.client.results import ModelStatus
 from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.model_formats import get_origin_fingerprint
 from fedvault.formats.requests import BlobQuery, InputRoundsQuery, ModelRoundsQuery
 from fedvault.formats.round_ids import DEFAULT_TASK, RoundId, build_round_id, split_round_id
 from fedvault.formats.state import BlobEntry, RevocationEntry
@@ -45,6 +46,22 @@ class AncestryReader:
         self._settled_index = min(item.close_index or state.record_count for item in current_rounds)
         self._record_count = state.record_count
 
+    async def _fetch_saved_origin(self, head: Head, task: str, initial: BlobEntry) -> RoundId | None:
+        """Return the earlier model that the spec of `task` names. `initial` is the task's model 0."""
+        definition = (await self._ledger.for_task(task).resolve_task()).config.task.definition
+        if not (definition and (fingerprint := get_origin_fingerprint(definition.spec))):
+            return None
+        rounds: list[RoundId] = await self._ledger.run_query(
+            ModelRoundsQuery(fingerprint), list[RoundId], head
+        )
+        if rounds:
+            entry: BlobEntry = await self._ledger.run_query(
+                BlobQuery(rounds[0], MODEL_MEMBER), BlobEntry, head
+            )
+            if entry.ledger_index < initial.ledger_index:
+                return rounds[0]
+        return None
+
     async def _fetch_origins(self, head: Head) -> None:
         """Find the model of another task that the task's model 0 copies, and likewise for that task."""
         state, task = head.state, head.state.task
@@ -57,8 +74,9 @@ class AncestryReader:
             first, *_ = await self._ledger.run_query(
                 ModelRoundsQuery(initial.fingerprint), list[RoundId], head
             )
-            origins[task] = None if first == query.round_id else first
-            task = split_round_id(first)[0]
+            origin = first if first != query.round_id else await self._fetch_saved_origin(head, task, initial)
+            origins[task] = origin
+            task = task if origin is None else split_round_id(origin)[0]
         self.origins |= origins
 
     async def refresh(self, head: Head) -> None:

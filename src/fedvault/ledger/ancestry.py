@@ -122,7 +122,7 @@ def trace_ancestry(
     """Return the ancestry of that round's model at `state`, which may select any task.
 
     `revoked_inputs` are those of `iterate_revoked_inputs` for the revocations of `state`. `origins` maps a
-    task to the earlier model of another task that has the fingerprint of its model 0.
+    task to the earlier model of another task that its model 0 copies.
     """
     task, number = split_round_id(round_id)
     rollbacks, inputs, origin = state.list_rollbacks(task), list(revoked_inputs), (origins or {}).get(task)

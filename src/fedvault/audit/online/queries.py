@@ -19,6 +19,7 @@ from fedvault.client.upgraded_updates import find_upgraded_copy
 from fedvault.errors import RefusedError
 from fedvault.formats.blocks import Block
 from fedvault.formats.config import Member
+from fedvault.formats.model_formats import get_origin_fingerprint
 from fedvault.formats.records import get_record_kind, get_record_round, get_record_subject
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.round_records import ModelRecord
@@ -57,13 +58,13 @@ def _find_descendants(
 
 
 def _starts_from(cluster: LiveCluster, head: Head, models: Collection[StoredModel]) -> bool:
-    """Return whether model 0 of the task of `head` is among `models`.
+    """Return whether model 0 of the task of `head` is among `models`, or was saved from one.
 
     A version 1 model has another fingerprint, so that comparison reads model 0, and can raise RefusedError.
     """
     definition = cluster.genesis.get_definition(head.config)
     fingerprints = {item.fingerprint for item in models}
-    if definition.model_fingerprint in fingerprints:
+    if fingerprints & {definition.model_fingerprint, get_origin_fingerprint(definition.spec)}:
         return True
     if all(item.blob.header.size != definition.model_shape.length for item in models):
         return False

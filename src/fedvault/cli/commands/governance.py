@@ -239,7 +239,10 @@ def propose(
         options["parameters"] += (("privacy", privacy),)
     new_task = None
     if create_task is not None:
-        new_task = NewTask(create_task, *load_pinned_model(model, layout, base_model, MAX_ELEMENT_COUNT))
+        from fedvault.adapters.reader import add_origin
+
+        spec, payload = load_pinned_model(model, layout, base_model, MAX_ELEMENT_COUNT)
+        new_task = NewTask(create_task, add_origin(spec, model), payload)
 
     async def submit(session: "Session") -> "ProposalStatus":
         draft_index = (await session.ledger.read_barrier()).state.record_count
