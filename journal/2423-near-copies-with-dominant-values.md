@@ -29,4 +29,5 @@ For such a change, a copy passes if it differs by over a tenth of the other valu
 
 With small steps, SGD follows the full gradient in any order of the batches. After a rollback, its update is within a sine of 0.1 of the abandoned one, however long
 the integration continues it. Release 0.3 accepted twice the change. But the sum of such multiples, minus a multiple of the earlier sum, is the absent member's update,
-which is what the rule is for. It is a known issue, and the changelog names it.
+which is what the rule is for. Nothing in the values separates new batches from a repeated training at another learning rate. Noise that passes the check would
+change the training silently, and still leave that estimate within 10%. So it is a known issue, and the refusal names what helps: other data, or AdamW for one round.

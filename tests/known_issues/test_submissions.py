@@ -132,6 +132,34 @@ def test_new_training_that_is_small_beside_the_momentum_is_saved(create_cluster)
 
 
 @known_issue
+def test_sgd_with_another_seed_is_saved_after_a_rollback(cluster):
+    client = cluster.get_client(MEMBER)
+    parent = client.get_model()
+
+    def train_epoch(data_seed, order_seed):
+        """Each of 32 steps has the loss `|values - example|^2 / 2` and the learning rate 1e-4."""
+        generator, update = np.random.default_rng(data_seed), {}
+        for name, values in parent.tensors.items():
+            examples = generator.standard_normal((32, *values.shape), np.float32)
+            for example in np.random.default_rng(order_seed).permutation(examples):
+                values = values - np.float32(1e-4) * (values - example)
+            update[name] = values
+        return update
+
+    client.submit_update(train_epoch(1, 1), parent=parent, timeout=TIMEOUT)
+    cluster.run_round(cluster.members[1:])
+    assert MEMBER in [item.member for item in client.get_model(1).manifest.inputs]
+    execute_proposal(cluster, "--rollback", 0)
+    parent = client.wait_for_parent(timeout=TIMEOUT)
+    try:
+        client.submit_update(train_epoch(1, 2), parent=parent, timeout=TIMEOUT)
+    except RefusedError as error:
+        assert "use other data or AdamW" in str(error)
+        client.submit_update(train_epoch(2, 2), parent=parent, timeout=TIMEOUT)
+        raise KnownIssueError("another order of the examples gives the same direction") from error
+
+
+@known_issue
 def test_16_bit_update_is_saved_by_round_number_while_the_parents_holders_are_down(create_cluster):
     cluster = create_cluster(storage={"data_shards": 2, "parity_shards": 1})
     parent = cluster.run_round()

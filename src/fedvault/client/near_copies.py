@@ -37,6 +37,9 @@ if TYPE_CHECKING:
 # hardware stays far below it.
 NEAR_COPY_FRACTION = 0.1
 LOCK_POLL_SECONDS = 0.005
+_SGD_ADVICE = (
+    "SGD with small steps keeps its direction with any seed, so use other data or AdamW for this round"
+)
 
 
 async def _refuse_input(session: Session, entry: SketchEntry) -> None:
@@ -58,7 +61,7 @@ async def _refuse_input(session: Session, entry: SketchEntry) -> None:
         )
         raise RefusedError(
             f"the update nearly equals that of round {round_id}, which {verb} an input of a model; "
-            f"{RETRAINING_ADVICE}",
+            f"{RETRAINING_ADVICE}. {_SGD_ADVICE}",
             "replay",
         )
 
