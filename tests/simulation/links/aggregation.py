@@ -52,7 +52,8 @@ SHARDS_IN_FLIGHT, ANNOUNCED_COUNTS = 5, (5, CODE.data_shards + 1, CODE.shard_cou
 class Case:
     """With `failure`, a region's servers are "killed" or "cut" off when the last update commits.
 
-    The defaults are the product's. A `backlog_fraction` of 1 makes the first standby always read ahead.
+    The defaults are the product's. A `backlog_fraction` of 1 makes the first standby always read ahead, and with a
+    `lag_fraction` above 1, no machine lags.
     """
 
     spread_seconds: float = 0.0
@@ -60,6 +61,7 @@ class Case:
     rank: object = rank_update_nodes
     hedge_delay: float = EARLY_HEDGE_DELAY_SECONDS
     backlog_fraction: float = standbys.MAX_BACKLOG_FRACTION
+    lag_fraction: float = standbys.MIN_LAG_FRACTION
     selects_sources: bool = True
     seed: int = 0
 
@@ -299,11 +301,18 @@ class Simulation:
 
 
 def measure_round(case):
-    with use_hash_signatures(), mock.patch.object(standbys, "MAX_BACKLOG_FRACTION", case.backlog_fraction):
+    fractions = {"MAX_BACKLOG_FRACTION": case.backlog_fraction, "MIN_LAG_FRACTION": case.lag_fraction}
+    with use_hash_signatures(), mock.patch.multiple(standbys, **fractions):
         return run_in_virtual_time(Simulation(case).run_round())[0]
 
 
-_EARLIER = {"rank": rank_nodes, "hedge_delay": 0.0, "backlog_fraction": 1.0, "selects_sources": False}
+_EARLIER = {
+    "rank": rank_nodes,
+    "hedge_delay": 0.0,
+    "backlog_fraction": 1.0,
+    "selects_sources": False,
+    "lag_fraction": 2.0,
+}
 CASES = {
     "burst": {},
     "burst-earlier": _EARLIER,
@@ -319,9 +328,10 @@ CASES = {
 
 def main():
     runs = list(product(sys.argv[1:] or CASES, range(3)))
+    cases = [Case(**CASES[name], seed=seed) for name, seed in runs]
     print("case, seed:", ", ".join(Figures._fields))
     with ProcessPoolExecutor(3) as executor:
-        results = executor.map(measure_round, (Case(**CASES[name], seed=seed) for name, seed in runs))
+        results = executor.map(measure_round, cases)
         for (name, seed), figures in zip(runs, results, strict=True):
             print(f"{name} {seed}:", *(f"{item:.2f}" for item in figures), flush=True)
 
