@@ -5,6 +5,7 @@ from unittest.mock import MagicMock
 
 import pytest
 
+from fedvault.services.aggregator import round_workers
 from fedvault.services.aggregator.round_workers import RoundWorkers, assign_slices
 from fedvault.services.aggregator.worker_reads import split_runs
 from tests.support.coordinated_round import Round
@@ -53,8 +54,14 @@ def test_slices_at_both_ends_of_the_ring_are_two_requests():
 @pytest.mark.parametrize(
     ("trainer_count", "expected_megabytes", "expected_worker_count"), [(5, 320, 5), (12, 768, 8)]
 )
-def test_memory_of_a_round_follows_its_trainers(trainer_count, expected_megabytes, expected_worker_count):
-    current, workers = Round(trainer_count), [MagicMock() for _ in range(8)]
-    RoundWorkers(workers, current.coordinators[current.committee[0]].view)
-    limits = [item.submit_call.call_args_list[0].args[-1] for item in workers if item.submit_call.called]
-    assert limits == [expected_megabytes * 10**6] * expected_worker_count
+def test_memory_of_a_round_follows_its_trainers(
+    monkeypatch, trainer_count, expected_megabytes, expected_worker_count
+):
+    """Every worker gets a call, so one that hangs is noticed."""
+    monkeypatch.setattr(round_workers, "TARGET_REQUEST_BYTES", 1)
+    current, workers = Round(trainer_count, slice_count=40), [MagicMock() for _ in range(8)]
+    assigned = RoundWorkers(workers, current.coordinators[current.committee[0]].view).split_slices(range(40))
+    assert len(assigned) == expected_worker_count
+    assert [item.submit_call.call_args_list[0].args[-1] for item in workers] == [
+        expected_megabytes * 10**6
+    ] * 8

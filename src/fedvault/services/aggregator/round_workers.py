@@ -51,7 +51,6 @@ class RoundWorkers:
 
     def __init__(self, workers: Sequence[Worker], view: RoundView) -> None:
         self.max_memory_bytes = compute_round_memory_limit(len(view.round_config.trainers))
-        workers = workers[: self.max_memory_bytes // WORKER_BUFFER_BYTES]
         self._workers, self._id = workers, next(_workspace_ids)
         self._worker_indexes: dict[int, int] = {}
         self._connections: list[asyncio.Future[None]] = []
@@ -83,7 +82,8 @@ class RoundWorkers:
             return
         chunk_bytes = Geometry(replace(view.model_header, size=view.input_shape)).chunk_bytes
         run_length = max(1, round(TARGET_REQUEST_BYTES / chunk_bytes))
-        added = assign_slices([groups[rank] for rank in sorted(groups)], len(self._workers), run_length)
+        worker_count = min(len(self._workers), self.max_memory_bytes // WORKER_BUFFER_BYTES)
+        added = assign_slices([groups[rank] for rank in sorted(groups)], worker_count, run_length)
         slice_counts = Counter(added[index] for index in groups[min(groups)])
         nodes = [node.endpoint for node in view.config.nodes.values() if node.state != "lost"]
         self._connections += (
