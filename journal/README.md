@@ -57,7 +57,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2090 Masked rounds in the one coordinator](2090-masked-rounds-in-the-coordinator.md) | The square sum follows the attested rows, any committee can report missing seeds, and idle workers expand masks. | Holds |
 | [2091 Standbys project on demand](2091-standbys-project-on-demand.md) | A standby projects only after a conflict or timeout, two inputs at a time. | Holds |
 | [2092 Projections travel before the close](2092-projections-travel-early.md) | The final report has only the hashes of the projections that were sent before. | Holds |
-| [2093 One standby reads ahead](2093-one-standby-reads-ahead.md) | In a masked round, the first standby reads while its machine keeps up, and computes too. The second waits for a timeout. | Holds |
+| [2093 One standby reads ahead](2093-one-standby-reads-ahead.md) | In a masked round, the first standby reads while its machine keeps up, and computes too. The second waits for a timeout. | Revised by [2360](2360-fewer-reads-in-a-burst.md) |
 | [2110 The model delta](2110-the-model-delta.md) | A member verifies a delta by the slice that it gives. A home keeps each task's parent in a file that every read verifies. | Holds |
 | [2111 The end of a masked round](2111-the-end-of-a-masked-round.md) | Members avoid the aggregators that compute last. A model is still stored before it is certified. | Holds |
 | [2130 The replay of masked rounds](2130-replay-of-masked-rounds.md) | A replay needs only the model record's seeds. The history checker recomputes masked models from the plaintext, and found a salt that two adapters shared. | Holds |
@@ -80,6 +80,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2341 Duplicates on a slow link](2341-duplicates-on-a-slow-link.md) | Behind a slow proxy or gateway, a transfer is not hedged while the process's own backlog explains its time. | Holds |
 | [2342 Storage nodes add the parity](2342-nodes-add-the-parity.md) | Any node codes a window of a slow trainer's masked update, and only the holders verify it. | Holds |
 | [2343 A storage node's CPU time](2343-a-storage-nodes-cpu-time.md) | A cached read needs no database. The read barriers stay. | Holds |
+| [2360 Fewer reads in a burst](2360-fewer-reads-in-a-burst.md) | A standby reads ahead only outside a burst, or for a machine that lags. Early reads are hedged later. | Holds |
+| [2361 Evenly spread holders](2361-evenly-spread-holders.md) | Every member gets the same number of a round's shards, and one of its own update. The fluid model shows no gain by itself. | Holds |
+| [2362 An aggregator's CPU time and last steps](2362-an-aggregators-cpu-time-and-last-steps.md) | Projections are over a third of its time. The decision is not signed before the last certificate. | Holds |
+| [2363 An aggregator's memory and disk](2363-aggregator-memory-and-disk.md) | The parent, the sums and model 0 go to files, and the memory limit follows the trainers. Summed slices are kept. | Holds |
 | [2380 A model delta of 8 bits](2380-a-model-delta-of-8-bits.md) | 8 bits round to nearest and cost no loss. They are a setting, because a model then differs from FedAvg by 0.6% of its change. | Holds |
 | [2381 The certificate still follows the shards](2381-the-certificate-still-follows-the-shards.md) | Certifying first gains the slowest member at most 0.1 s. Members hash their deltas before the attestation, and default holders are always asked. | Holds |
 | [2400 One port for each member](2400-one-port.md) | A front hands each accepted socket to the server that its ClientHello names, and exits with its last server. | Holds |
