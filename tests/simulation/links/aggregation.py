@@ -52,8 +52,8 @@ SHARDS_IN_FLIGHT, ANNOUNCED_COUNTS = 5, (5, CODE.data_shards + 1, CODE.shard_cou
 class Case:
     """With `failure`, a region's servers are "killed" or "cut" off when the last update commits.
 
-    The defaults are the product's. A `backlog_fraction` of 1 makes the first standby always read ahead, and with a
-    `lag_fraction` above 1, no machine lags.
+    The defaults are the product's. A `backlog_fraction` of 1 makes the first standby always read
+    ahead, and with a `lag_fraction` above 1, no machine lags.
     """
 
     spread_seconds: float = 0.0
