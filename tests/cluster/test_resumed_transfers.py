@@ -21,7 +21,7 @@ def test_upload_continues_after_resets_and_a_restart(create_cluster, tmp_path, s
     count_proxy_bytes(cluster, *arguments, kill_bytes=1.7 * length, **options)
     second_bytes, reset_count = count_proxy_bytes(cluster, *arguments, **options)
     assert reset_count >= 2
-    # The shards have 3 times the length. A reset just before a receipt repeats that request's body.
+    # The shards have 3 times the length.
     assert second_bytes < 2.4 * length
 
 

@@ -24,6 +24,9 @@ class CallProgress:
     min_byte_rate: float = math.inf
     min_message_rate: float = math.inf
     is_repeated: bool = False
+    may_omit_body: bool = False
+    # Whether the last byte of the request's body had left when the latest session ended.
+    has_sent_body: bool = False
     # What earlier attempts have delivered: the ranges of the reply's body, and the most bytes of a body.
     reply_ranges: list[range] = field(default_factory=list)
     kept_bytes: int = 0

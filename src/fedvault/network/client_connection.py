@@ -296,6 +296,8 @@ class ClientConnection(ControlConnection):
         self.connect_task.cancel()
         self.handshake_ended.set()
         for call in list(self._calls.values()):
+            outgoing = self.sender.bodies.get(call.call_id)
+            call.progress.has_sent_body = outgoing is None or outgoing.offset >= len(outgoing.buffer)
             if body := self.incoming_bodies.get(call.call_id):
                 call.progress.reply_ranges = body.list_ranges()
                 call.progress.record_kept_bytes(body.received_bytes)

@@ -7,6 +7,7 @@ from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from copy import copy
+from dataclasses import replace
 from itertools import islice
 from typing import TYPE_CHECKING, Any, Protocol, TypeVar, overload
 
@@ -181,6 +182,7 @@ class ConnectionPool:
         on_sent: Callable[[], object] | None = None,
         server_name: str = "",
         is_idempotent: bool = False,
+        may_omit_body: bool = False,
     ) -> T: ...
 
     @overload
@@ -199,6 +201,7 @@ class ConnectionPool:
         on_sent: Callable[[], object] | None = None,
         server_name: str = "",
         is_idempotent: bool = False,
+        may_omit_body: bool = False,
     ) -> Any: ...
 
     async def call(
@@ -216,6 +219,7 @@ class ConnectionPool:
         on_sent: Callable[[], object] | None = None,
         server_name: str = "",
         is_idempotent: bool = False,
+        may_omit_body: bool = False,
     ) -> Any:
         """Send `request` and `body`, and return the reply, whose body must exactly fill `into`.
 
@@ -226,7 +230,9 @@ class ConnectionPool:
 
         A call that has a `body` or `into`, or `is_idempotent`, is repeated after a lost connection, and its
         body's missing bytes alone are sent. It fails if two sessions in a row end before any body of
-        the server has advanced, or if the server cannot be reached.
+        the server has advanced, or if the server cannot be reached. The server keeps no body that was
+        complete, so with `may_omit_body`, a call that has sent its last byte is first repeated without the
+        body. A handler that lacks it must raise InvalidInputError.
 
         The `timeout` starts again if the server's bodies, which share one queue, have advanced at
         `min_byte_rate` during it, or at a lower rate that is usual among the pool's peers. They also delay a
@@ -241,7 +247,9 @@ class ConnectionPool:
         if server_name:
             self.get_peer(endpoint).server_name = server_name
         payload = frames.encode_message(request)
-        progress = CallProgress(min_byte_rate=min_byte_rate, min_message_rate=min_message_rate)
+        progress = CallProgress(
+            min_byte_rate=min_byte_rate, min_message_rate=min_message_rate, may_omit_body=may_omit_body
+        )
         if timeout is not None:
             progress.timeout, progress.deadline = timeout, asyncio.get_running_loop().time() + timeout
         is_idempotent, first_refusal = is_idempotent or into is not None or len(body) > 0, None
@@ -297,6 +305,10 @@ class ConnectionPool:
                 connection.call_slots.release()
             progress.is_repeated, start_bytes, on_sent = True, peer.body_bytes, None
             await asyncio.sleep(self._limits.min_reconnect_backoff)
+            if progress.may_omit_body and progress.has_sent_body:
+                query = replace(progress, is_repeated=False, may_omit_body=False)
+                with suppress(InvalidInputError):
+                    return await self._send_call(endpoint, payload, b"", into, query, None, True)
             peer = self.get_peer(endpoint)
 
     def notify(self, endpoint: EndpointLike, message: object) -> None:

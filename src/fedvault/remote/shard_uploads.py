@@ -65,6 +65,7 @@ async def upload_shard(
             on_sent=on_sent,
             timeout=timeout,
             min_byte_rate=min_byte_rate,
+            may_omit_body=isinstance(request, StoreShard),
         )
     disk_seconds = geometry.shard_bytes / MIN_DISK_BYTES_PER_SECOND
     receipts: list[Receipt] = []

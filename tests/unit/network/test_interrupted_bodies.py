@@ -5,6 +5,7 @@ from contextlib import asynccontextmanager
 
 import pytest
 
+from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Identity
 from fedvault.network.interrupted_bodies import InterruptedBodies
 from fedvault.network.limits import DEFAULT_LIMITS, Limits
@@ -61,6 +62,25 @@ async def test_bodies_continue_after_each_reset(is_upload, limits):
     assert set(received if is_upload else map(bytes, buffers)) == set(BODIES)
     assert relay.reset_count >= 4
     assert relay.byte_counts.total() < 1.1 * 2 * BODY_BYTES
+
+
+@pytest.mark.parametrize("limits", [DEFAULT_LIMITS, STRIPED_LIMITS], ids=["plain", "striped"])
+@pytest.mark.parametrize("keeps_body", [True, False])
+@run_async
+async def test_reset_before_the_reply_repeats_only_a_body_that_the_handler_lacks(keeps_body, limits):
+    lengths = []
+
+    def handle_call(call):
+        lengths.append(len(call.body))
+        if len(lengths) == 1:
+            relay.reset_connections()
+        elif not (call.body or keeps_body):
+            raise InvalidInputError("the request has no body")
+
+    options = {"limits": limits, "client_limits": limits, **Service().options}
+    async with start_relayed_pair(handle_call, 2**60, **options) as (pool, endpoint, _, relay):
+        await pool.call(endpoint, Echo(), None, body=BODIES[0], may_omit_body=True)
+    assert lengths == ([BODY_BYTES, 0] if keeps_body else [BODY_BYTES, 0, BODY_BYTES])
 
 
 @pytest.mark.parametrize("key", [CLIENT_KEY, OTHER_KEY], ids=["same key", "another key"])

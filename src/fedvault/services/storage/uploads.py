@@ -304,6 +304,9 @@ class Uploads:
         node, (claim, _) = self._node, get_claim(request)
         key, geometry = ShardKey.from_blob(claim.blob, claim.shard_index, 0), Geometry(claim.blob.header)
         await self.authorize(peer, request)
+        # The sender may have lost its connection between the shard's last byte and the receipt.
+        while key in self._writing:
+            await self._writing[key].wait()
         if node.files.get_size(key) is None:
             raise InvalidInputError("the request has no shard as its body")
         body = await self.admit(peer, request, geometry.shard_bytes)
