@@ -78,3 +78,9 @@ def test_node_forwards_only_the_callers_masked_update_of_the_open_round(create_c
         ("invalid_input", {"holders": (0, 1)}),
     ]:
         assert get_error_code(forward_stripe, **options) == expected_code, options
+    # The node forwards 8 payloads of 2 stripes in a round.
+    for _ in range(15):
+        assert forward_stripe() is None
+    assert get_error_code(forward_stripe) == "no_capacity"
+    cluster.run_round()
+    assert forward_stripe(blob=Blob(replace(header, round_id=2), bytes(32))) is None

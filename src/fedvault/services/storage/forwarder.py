@@ -19,6 +19,8 @@ from fedvault.shards.multiply import multiply_chunks
 
 # The bytes of bodies and of unsent chunks: of one member, and of all.
 MAX_MEMBER_BYTES, MAX_TOTAL_BYTES = 96 * 2**20, 384 * 2**20
+# A node sends more than it receives, so it forwards at most this many payloads for a member in a round.
+MAX_PAYLOADS_PER_ROUND = 8
 # A holder that lags this far behind a member's stripes misses the next ones, so it slows no other holder.
 MAX_HOLDER_LAG_BYTES = 8 * 2**20
 # The sender asks the holders for their receipts after the last stripes.
@@ -42,6 +44,16 @@ class Forwarder:
         self._node = node
         self._member_bytes: Counter[str] = Counter()
         self._lag_bytes: Counter[tuple[str, Endpoint]] = Counter()
+        # By task and member: the latest round, and the stripes that were forwarded in it.
+        self._stripe_counts: dict[tuple[str, str], tuple[int, int]] = {}
+
+    def _charge_stripes(self, header: BlobHeader, count: int) -> None:
+        round_number, total = self._stripe_counts.get(key := (header.task, header.member), (0, 0))
+        total = count + (total if round_number >= header.round_number else 0)
+        if total > MAX_PAYLOADS_PER_ROUND * Geometry(header).stripe_count:
+            message = f"the node forwards at most {MAX_PAYLOADS_PER_ROUND} payloads of a member in a round"
+            raise UnavailableError(message, "no_capacity")
+        self._stripe_counts[key] = max(round_number, header.round_number), total
 
     def _is_open(self, header: BlobHeader) -> bool:
         """A node gets a whole update's ciphertext only if that is masked."""
@@ -82,6 +94,7 @@ class Forwarder:
             raise UnavailableError(
                 f"the node already forwards {self._member_bytes.total()} bytes", "no_capacity"
             )
+        self._charge_stripes(header, count)
         node.pacer.record_round_traffic(header.length)
         self._member_bytes[header.member] += length
         return node.files.buffers.allocate(length)
