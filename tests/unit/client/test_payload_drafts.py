@@ -4,7 +4,6 @@ import asyncio
 import os
 import random
 import stat
-from itertools import chain, repeat
 from types import SimpleNamespace
 
 import pytest
@@ -118,12 +117,18 @@ def test_fast_download_into_memory_writes_no_file(tmp_path, monkeypatch):
 
 
 def test_download_whose_first_slices_arrive_late_and_together_has_a_file(tmp_path, monkeypatch):
-    times = chain([1.0], repeat(1.0 + payload_drafts.SPILL_SECONDS))
-    monkeypatch.setattr(payload_drafts, "time", SimpleNamespace(monotonic=lambda: next(times)))
+    times, read_stripes = [1.0], ShardReader.read_stripes
+
+    def read_slowly(*arguments):
+        times.append(1.0 + payload_drafts.SPILL_SECONDS)
+        return read_stripes(*arguments)
+
+    monkeypatch.setattr(ShardReader, "read_stripes", read_slowly)
+    monkeypatch.setattr(payload_drafts, "time", SimpleNamespace(monotonic=lambda: times[-1]))
     with pytest.raises(UnavailableError):
         fill_draft(draft := PayloadDraft(SHAPE.length, BufferPool(0), tmp_path / "model"), PAYLOADS[0], 1)
     # A killed process does not close its draft.
-    wait_until(lambda: any(PAYLOADS[0][200:1200] in path.read_bytes() for path in tmp_path.iterdir()))
+    wait_until(lambda: any(PAYLOADS[0][200:1200] in path.read_bytes() for path in tmp_path.iterdir()), 30)
     draft.close(keeps_file=False, waits=True)
 
 
