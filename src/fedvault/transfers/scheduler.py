@@ -6,7 +6,7 @@ probably overtake is late: it no longer counts against the limit, and another so
 
 import math
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cache
 from typing import NamedTuple, Protocol
@@ -33,6 +33,9 @@ MIN_BUSY_FRACTION = 0.4
 MAX_SLOW_BYTE_RATE = 25e6
 # Transfers that start later take a share of the link too.
 BACKLOG_FACTOR = 2
+# On a slow link that hides its queue, cancelled bytes still arrive, and make further transfers seem late.
+# So each hedge of a peer that does deliver doubles the deadlines, until this many completions (journal/2402).
+COMPLETIONS_PER_HEDGE, MAX_HEDGE_DEBT = 32, 3
 
 
 class Direction(NamedTuple):
@@ -165,6 +168,8 @@ class Scheduler:
         self._limited_class: TrafficClass | None = None
         # When a job may admit its next transfer.
         self._admission_time = math.inf
+        # The doublings of the deadlines, of which each completion removes a fraction.
+        self._hedge_debt = 0.0
         self._update_time, self._next_update_time, self._delivered_bytes = 0.0, math.inf, 0
 
     def add_job(self, job: Job) -> None:
@@ -219,6 +224,7 @@ class Scheduler:
         self._set_delivered_bytes(job, job.running[source], job.link_bytes)
         transfer = self._remove_transfer(job, source)
         job.completed.add(source.part)
+        self._hedge_debt = max(0.0, self._hedge_debt - bool(job.byte_count) / COMPLETIONS_PER_HEDGE)
         if job.byte_count and not job.is_resumed(source):
             round_trip = self._link.get_round_trip(source.peer)
             self._record_slowness(transfer, round_trip, now)
@@ -234,6 +240,10 @@ class Scheduler:
                 self._record_slowness(transfer, round_trip, now)
         return redundant
 
+    def _add_hedge_debt(self) -> None:
+        if self.limit.peak_byte_rate <= MAX_SLOW_BYTE_RATE and self._is_queue_hidden():
+            self._hedge_debt = min(self._hedge_debt + 1, MAX_HEDGE_DEBT)
+
     def _read_progress(self, now: float) -> None:
         for peer, queue in self._queues.items():
             total_bytes, has_progress = self._link.count_body_bytes(peer), False
@@ -242,6 +252,8 @@ class Scheduler:
             for (job, _), transfer in queue.transfers.items():
                 byte_count = min(unassigned_bytes, job.link_bytes)
                 if has_progress := has_progress or byte_count > transfer.delivered_bytes:
+                    if transfer.is_late and transfer.progress_time == transfer.start_time:
+                        self._add_hedge_debt()
                     transfer.progress_time = now
                 self._set_delivered_bytes(job, transfer, byte_count)
                 unassigned_bytes -= byte_count
@@ -266,7 +278,8 @@ class Scheduler:
             and not self._is_queue_hidden()
         )
 
-    def _list_late_transfers(self, is_link_full: bool, now: float) -> list[tuple[Job, Transfer]]:
+    def _iterate_late_transfers(self, is_link_full: bool, now: float) -> Iterator[tuple[Job, Transfer]]:
+        """Each transfer is judged after the caller has marked the previous one."""
         running = [
             (job, source, transfer)
             for queue in self._queues.values()
@@ -286,7 +299,11 @@ class Scheduler:
             return seconds
 
         def is_late(job: Job, transfer: Transfer) -> bool:
-            seconds, silent_seconds = now - transfer.start_time, now - transfer.progress_time
+            scale = 2**-self._hedge_debt
+            seconds, silent_seconds = (
+                scale * (now - transfer.start_time),
+                scale * (now - transfer.progress_time),
+            )
             transfer.backlog_bytes = max(transfer.backlog_bytes, backlog_bytes)
             if seconds < self._slack_seconds + job.wait_seconds:
                 return False
@@ -298,7 +315,7 @@ class Scheduler:
             stall_seconds = STALL_FACTOR * self._durations.get_past_seconds(job.byte_count)
             if silent_seconds >= min(timeout, max(MIN_STALL_SECONDS, stall_seconds) + job.wait_seconds):
                 return True
-            remaining_seconds = transfer.project_seconds(now) - seconds
+            remaining_seconds = transfer.project_seconds(now) - (now - transfer.start_time)
             # The others' durations are those of a full link, which a duplicate would no longer share.
             if is_link_idle and job.uses_link and seconds >= typical_seconds and not transfer.is_replacement:
                 link_seconds = len(running) * job.byte_count / self.limit.peak_byte_rate
@@ -309,11 +326,11 @@ class Scheduler:
             round_trip = min(self._link.get_round_trip(transfer.peer), MAX_EXCUSED_ROUND_TRIP_SECONDS)
             return seconds >= (timeout if is_overtaken else 2 * timeout) + job.slack_round_trips * round_trip
 
-        return [
+        return (
             (job, transfer)
             for job, source, transfer in running
             if job.is_withdrawn(source) or (is_late(job, transfer) and not job.is_excused(source))
-        ]
+        )
 
     def _update_transfers(self, now: float) -> None:
         seconds, self._update_time, self._next_update_time = now - self._update_time, now, math.inf
@@ -326,12 +343,14 @@ class Scheduler:
             # A pause of this process says nothing about the link.
             self.limit.adjust_limit(limited_class, queue_delay, min(seconds, 2 * UPDATE_SECONDS))
             is_link_full = queue_delay >= TARGET_DELAY_SECONDS[limited_class] / 2
-        for job, transfer in self._list_late_transfers(is_link_full, now):
+        for job, transfer in self._iterate_late_transfers(is_link_full, now):
             self._mark_late(job, transfer)
 
     def _mark_late(self, job: Job, transfer: Transfer) -> None:
         self._release_transfer(job, transfer)
         transfer.is_late = True
+        if transfer.progress_time > transfer.start_time:
+            self._add_hedge_debt()
 
     def _get_rank(self, job: Job) -> tuple[TrafficClass, int]:
         return max(self._traffic_class, job.get_traffic_class()), job.get_priority()

@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from dataclasses import replace
+from itertools import count
 
 import pytest
 
@@ -11,6 +12,7 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.transfers import Transfers
 from fedvault.transfers.link_limit import TrafficClass
+from fedvault.transfers.peer_health import PeerHealth
 from fedvault.transfers.queue_delay import QueueDelay
 from fedvault.transfers.scheduler import Job, Scheduler, Source
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
@@ -142,6 +144,27 @@ def test_last_transfer_is_compared_with_a_duplicate_on_the_idle_link(slow_second
     link, rates = Link(), [PART_BYTES / slow_seconds] + 14 * [PART_BYTES / 4]
     seconds = find_hedge_time(Scheduler(link, 0.5), link, Job(14, PART_BYTES, lambda _: sources), rates)
     assert 4 < seconds < 5 if is_hedged else seconds is None
+
+
+@pytest.mark.parametrize(
+    ("is_hidden", "byte_rate", "backs_off"), [(True, 10**4, True), (True, 0, False), (False, 10**4, False)]
+)
+def test_hedges_of_delivering_peers_lengthen_the_deadlines_behind_a_proxy(is_hidden, byte_rate, backs_off):
+    """Each job has one slow peer. The deadlines grow at most eightfold, and shrink with the completions."""
+    scheduler, times = Scheduler(link := Link(), 0.2, is_queue_hidden=lambda: is_hidden), count(0, 100)
+
+    def run_job(first_rate):
+        sources = [Source(part, create_peer(part)) for part in range(3)]
+        job, rates = Job(2, PART_BYTES, lambda _: sources), [first_rate, *2 * [PART_BYTES / 0.4]]
+        scheduler.health = PeerHealth()
+        return find_hedge_time(scheduler, link, job, rates, next(times))
+
+    assert run_job(PART_BYTES / 0.4) is None
+    first, *_, last = (run_job(byte_rate) for _ in range(6))
+    assert 6 * first < last < 9 * first if backs_off else last < 1.2 * first
+    for _ in range(48):
+        assert run_job(PART_BYTES / 0.4) is None
+    assert run_job(byte_rate) < 1.2 * first
 
 
 def test_transfer_that_a_duplicate_would_not_overtake_is_not_replaced():
