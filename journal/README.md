@@ -88,6 +88,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2381 The certificate still follows the shards](2381-the-certificate-still-follows-the-shards.md) | Certifying first gains the slowest member at most 0.1 s. Members hash their deltas before the attestation, and default holders are always asked. | Holds |
 | [2400 One port for each member](2400-one-port.md) | A front hands each accepted socket to the server that its ClientHello names, and exits with its last server. | Holds |
 | [2401 Gateways](2401-gateways.md) | Sessions share four connections to a member's port, which forwards only after the target has proved its key. A late echo leaves it. | Holds |
+| [2402 Gateways and slow links under test](2402-gateways-and-slow-links-under-test.md) | Every end of a session changes the gateway, and a resumable transfer has a second in flight. | Holds |
 | [2420 Any model as one vector](2420-any-model-as-one-vector.md) | Only the reader and the writer know the kind of model. distilgpt2 ends within 0.01% of FedAvg. | Holds |
 | [2421 Scales and floors of running statistics](2421-scales-and-floors-of-running-statistics.md) | A fresh variance has the scale 2^10, and each keeps 1/16 of its parent. A liar can still spoil them. | Holds |
 | [2460 A second reading of the tests, after masks became the default](2460-a-second-reading-of-the-tests.md) | Forged updates, failed writes and faulty relays ran only in plaintext, and the simulator sent no outline. They now run, and pass. | Holds |
