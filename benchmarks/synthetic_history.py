@@ -42,9 +42,10 @@ from fedvault.ledger.tables import Table, build_key
 from fedvault.local_cluster.directory import ClusterDirectory
 from fedvault.services.storage.assignments import AssignmentDatabase
 from fedvault.services.storage.service import DATABASE_FILE_NAME
-from fedvault.services.storage.shard_files import ShardFiles, ShardKey, compute_file_size
+from fedvault.services.storage.shard_files import ShardFiles, ShardKey
 from fedvault.services.validator.data_directory import DATABASE_NAME
 from fedvault.services.validator.ledger_database import LedgerDatabase
+from fedvault.shards.file_layout import compute_file_size
 from fedvault.shards.keys import KEY_BYTES, build_group_key
 from tests.support.blocks import begin_unchecked_transition
 from tests.support.memory_store import MemoryStore

@@ -96,6 +96,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2423 Near copies with dominant values](2423-near-copies-with-dominant-values.md) | The radius follows the values that a few outliers dominate. SGD after a rollback stays refused. | Holds |
 | [2440 A failed challenge moves a shard](2440-a-failed-challenge-moves-a-shard.md) | Only an outage loses a node, which returns without a wait. A quorum's failed challenges move one shard. | Holds |
 | [2424 The origin of a saved whole model](2424-the-origin-of-a-saved-whole-model.md) | A new task's spec names the model whose files it starts from, so revocations reach it. | Holds |
+| [2480 The store's forecast](2480-the-stores-forecast.md) | The growth comes from the ledger, and the room from the nodes' claims, within the caps and limited against f liars. | Holds |
 
 ## Ledger
 

@@ -112,6 +112,11 @@ groups:
         for: 60m
         labels: {severity: warning}
         annotations: {summary: "Stored updates or models lack shards{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultStoreFillingUp
+        expr: fedvault_problem{condition="store_filling_up"}
+        for: 60m
+        labels: {severity: warning}
+        annotations: {summary: "The store will refuse updates within 28 days{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultParityCheckFailed
         expr: fedvault_problem{condition="parity_check_failed"}
         for: 10m

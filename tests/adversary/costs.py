@@ -31,7 +31,7 @@ from fedvault.network.limits import DECODED_SIZE_FACTOR, DEFAULT_LIMITS, MAX_MES
 from fedvault.services.aggregator.retained_stripes import MAX_REPLIES_PER_PEER
 from fedvault.services.storage import reads, uploads
 from fedvault.services.storage.collector import MAX_RETAINED_SHARDS_PER_SENDER
-from fedvault.services.storage.shard_files import compute_file_size
+from fedvault.shards.file_layout import compute_file_size
 from fedvault.shards.geometry import Geometry
 
 ROUNDS_PER_DAY = 144

@@ -5,7 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedvault.formats.blobs import BlobHeader
-from fedvault.services.storage.shard_files import compute_file_size
+from fedvault.shards.file_layout import compute_file_size
 from tests.adversary import costs
 from tests.adversary.checks import require
 

@@ -6,7 +6,7 @@ import pytest
 
 from fedvault.services.storage import scrubber
 from fedvault.services.storage.rebuilder import Rebuilder
-from fedvault.services.storage.shard_files import HEADER_BYTES
+from fedvault.shards.file_layout import HEADER_BYTES
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import PRIVACIES, TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook

@@ -19,7 +19,7 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.runtime.loop import run_event_loop
 from fedvault.runtime.tasks import gather_all
-from fedvault.services.storage.shard_files import compute_file_size
+from fedvault.shards.file_layout import compute_file_size
 from fedvault.shards.geometry import Geometry
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, wait_until

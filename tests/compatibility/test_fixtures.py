@@ -10,7 +10,7 @@ from unittest import mock
 import pytest
 
 from fedvault import RefusedError
-from fedvault.services.storage.shard_files import HEADER_BYTES
+from fedvault.shards.file_layout import HEADER_BYTES
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.cluster.task_support import OUTSIDER, PARTICIPANT_OPTIONS, PARTICIPANTS, create_task

@@ -19,7 +19,8 @@ from fedvault.ledger.tables import Table
 from fedvault.services.storage.assignments import FIRST_POSITION, NEVER, AssignmentDatabase
 from fedvault.services.storage.collector import Verdict, decide_collection
 from fedvault.services.storage.replica import LedgerReplica
-from fedvault.services.storage.shard_files import ShardKey, compute_file_size
+from fedvault.services.storage.shard_files import ShardKey
+from fedvault.shards.file_layout import compute_file_size
 from tests.support.blocks import list_committed_blocks
 from tests.support.consortium import Consortium
 from tests.support.repair import create_move, create_relocation_record, create_state_record, get_entry

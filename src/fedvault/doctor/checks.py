@@ -10,6 +10,7 @@ from pathlib import Path
 from fedvault.adapters.base_model import get_base_digest, get_base_name
 from fedvault.client.api import Client
 from fedvault.client.session import Session, list_connection_key_names
+from fedvault.client.storage_forecast import describe_forecast
 from fedvault.doctor.gateway_checks import check_gateway_access, check_gateways
 from fedvault.doctor.host_checks import HostWarning, check_congestion_control, check_host, check_own_addresses
 from fedvault.errors import FedvaultError
@@ -224,6 +225,7 @@ def _list_passed_checks(observation: Observation, findings: Sequence[Finding]) -
             for item in head.config.list_tasks()
         ),
         "storage": f"all {blobs.status.blob_count if blobs else 0:,} blobs have their shards",
+        "capacity": describe_forecast(observation.forecast),
     }
     reported = {finding.check for finding in findings}
     for check in dict.fromkeys(condition.check for condition in Condition):

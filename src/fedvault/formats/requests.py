@@ -23,6 +23,8 @@ from fedvault.formats.statements import SignedStatement, Statement
 
 MAX_WAIT_MS = 60_000
 MAX_QUERY_ROUNDS = 1000
+# A validator decodes the entry of every blob of these rounds.
+MAX_USAGE_ROUNDS = 32
 TAG_PAGE_SIZE = 2000
 MAX_FINISHED_TASK_PAGE = 32
 MAX_BATCH_BYTES = 4 * 2**20
@@ -333,6 +335,21 @@ class EvaluationsQuery(RoundRangeQuery, frozen=True, tag="evaluations"):
     """
 
 
+class RoundUsage(Struct, frozen=True):
+    """The blobs that a round has certified, and the bytes of all their shard files."""
+
+    round_number: Unsigned
+    blob_count: Annotated[int, Meta(ge=1)]
+    byte_count: Annotated[int, Meta(ge=1)]
+    close_time_ms: Unsigned | None
+
+
+class UsageQuery(RoundScoped, frozen=True, tag="usage"):
+    """A query about `round_count` ended rounds from this one. Answer: the RoundUsage of each with a blob."""
+
+    round_count: Annotated[int, Meta(ge=1, le=MAX_USAGE_ROUNDS)]
+
+
 class CloseBracket(Struct, frozen=True):
     """The last round that closed up to a time, and the first that closed after it, if they exist.
 
@@ -408,6 +425,7 @@ Query: TypeAlias = (
     | ConflictQuery
     | ModelsQuery
     | EvaluationsQuery
+    | UsageQuery
     | ClosesQuery
     | CommitTimeQuery
     | TagsQuery

@@ -48,6 +48,7 @@ class Condition(Enum):
     TOO_FEW_INSPECTORS = "reachability", "error", 2, "Too few inspectors are ready to approve an update"
     BLOBS_UNREADABLE = "storage", "error", 2, "Stored updates or models are unreadable"
     BLOBS_DEGRADED = "storage", "warning", 60, "Stored updates or models lack shards"
+    STORE_FILLING_UP = "capacity", "warning", 60, "The store will refuse updates within 28 days"
     PARITY_CHECK_FAILED = "storage", "warning", 10, "A storage node lacks its shards, or others lie about it"
     ROUND_OVERDUE = "rounds", "warning", 1, "A round is still open a whole deadline after it was due"
     MODEL_OVERDUE = "rounds", "error", 1, "A round has no model half a deadline after its close"

@@ -39,6 +39,7 @@ DETECTORS: dict[Callable[[Observation], Iterable[Finding]], tuple[Condition, ...
     ),
     masking_detectors.detect_inspector_shortage: (Condition.TOO_FEW_INSPECTORS,),
     server_detectors.detect_missing_shards: (Condition.BLOBS_UNREADABLE, Condition.BLOBS_DEGRADED),
+    server_detectors.detect_filling_store: (Condition.STORE_FILLING_UP,),
     server_detectors.detect_parity_failures: (Condition.PARITY_CHECK_FAILED,),
     round_detectors.detect_overdue_rounds: (Condition.ROUND_OVERDUE,),
     round_detectors.detect_overdue_models: (Condition.MODEL_OVERDUE,),

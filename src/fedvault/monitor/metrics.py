@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping
 from prometheus_client import generate_latest
 from prometheus_client.core import Metric
 
+from fedvault.client.storage_forecast import SECONDS_PER_DAY, StorageForecast
 from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.monitor.conditions import Condition
 from fedvault.monitor.detection import assess_observation
@@ -106,6 +107,17 @@ def _add_blob_metrics(metrics: _Metrics, count: BlobCount) -> None:
     metrics.add("blobs_count_timestamp_seconds", "The Unix time of these counts.", count.time)
 
 
+def _add_forecast_metrics(metrics: _Metrics, forecast: StorageForecast) -> None:
+    metrics.add(
+        "store_room_bytes", "Bytes of shards that fit until updates are refused.", forecast.room_bytes
+    )
+    description = "Bytes of shards that the unfinished tasks add while their rounds run."
+    metrics.add("store_growth_bytes_per_second", description, forecast.bytes_per_day / SECONDS_PER_DAY)
+    seconds = math.inf if forecast.remaining_seconds is None else forecast.remaining_seconds
+    description = "Time until updates are refused; infinite if all planned rounds fit."
+    metrics.add("store_remaining_seconds", description, seconds)
+
+
 def _add_server_metrics(metrics: _Metrics, probe: Probe, head: Head) -> None:
     labels = {"server": probe.server.name, "role": probe.server.role}
     metrics.add("server_up", "1 if the server answers.", probe.state != "down", **labels)
@@ -142,6 +154,8 @@ def format_metrics(observation: Observation, round_timings: Mapping[str, Mapping
             )
     if observation.blobs:
         _add_blob_metrics(metrics, observation.blobs)
+    if observation.forecast:
+        _add_forecast_metrics(metrics, observation.forecast)
     for probe in observation.own_probes:
         _add_server_metrics(metrics, probe, observation.head)
     return generate_latest(metrics)

@@ -7,6 +7,7 @@ from statistics import median_high
 from typing import TypeVar
 
 from fedvault.client import results
+from fedvault.client.storage_forecast import StorageForecast
 from fedvault.client.storage_status import StorageStatus
 from fedvault.client.tasks import TaskSummary
 from fedvault.formats.config import Config
@@ -130,6 +131,7 @@ class Observation:
     tasks: list[TaskObservation] | None = None
     models: list[ModelObservation] | None = None
     blobs: BlobCount | None = None
+    forecast: StorageForecast | None = None
     evidence: list[results.Evidence] | None = None
     baseline: Baseline | None = None
     changes: list[NotableChange] | None = None

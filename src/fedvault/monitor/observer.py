@@ -11,6 +11,7 @@ from dataclasses import replace
 from typing import TypeVar
 
 from fedvault.client.session import Session
+from fedvault.client.storage_forecast import TOO_FEW_REPORTS_MESSAGE, DemandReader, forecast_storage
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import MAX_WAIT_MS, ProbeOwnServers
@@ -115,6 +116,7 @@ class Observer:
         self.history = History(self._ledger)
         self._step_timeout, self._count_timeout = step_timeout, count_timeout
         self._blob_counter = BlobCounter(session)
+        self._demand_reader = DemandReader(self._ledger)
         self._lock = asyncio.Lock()
         self._observation: Observation | None = None
         self._confirmed_time: float | None = None
@@ -263,7 +265,7 @@ class Observer:
             models,
             lost_probes,
             unreachable,
-            (evidence, baseline, changes),
+            (evidence, baseline, changes, demands),
         ) = await asyncio.gather(
             self._observe_servers(head),
             gather_all(self._observe_task(item, errors) for item in head.list_tasks()),
@@ -274,8 +276,12 @@ class Observer:
                 self._fetch_field("evidence", self.history.list_evidence(head), errors),
                 self._fetch_field("baseline", self._fetch_baseline(), errors),
                 self._fetch_field("changes", self.history.list_notable_changes(head), errors),
+                self._fetch_field("forecast", self._demand_reader.fetch_demands(head), errors),
             ),
         )
+        forecast = None if demands is None else await forecast_storage(head.config, probes, demands)
+        if forecast is None:
+            errors.setdefault("forecast", TOO_FEW_REPORTS_MESSAGE)
         return replace(
             observation,
             probes=probes,
@@ -285,6 +291,7 @@ class Observer:
             tasks=tasks,
             models=models,
             blobs=blobs,
+            forecast=forecast,
             evidence=evidence,
             baseline=baseline,
             changes=changes,

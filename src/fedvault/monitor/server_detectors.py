@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from rich.filesize import decimal
 
+from fedvault.client.storage_forecast import describe_forecast
 from fedvault.formats.config import Config
 from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
 from fedvault.ledger.placement import select_nodes
@@ -268,6 +269,14 @@ def _detect_aggregator_shortage(observation: Observation, config: Config) -> Ite
         message += f"expected {config.aggregator_threshold}; not {_list_names(failed)}"
         fix = "Have their operators start them, or propose `--add-aggregator`"
         yield Condition.TOO_FEW_AGGREGATORS.create_finding(config.task.name, message, fix)
+
+
+def detect_filling_store(observation: Observation) -> Iterator[Finding]:
+    if (forecast := observation.require_value(observation.forecast, "forecast")).is_imminent:
+        fix = "Have the members enlarge their disks or add nodes; see 'The forecast' in docs/storage.md"
+        if observation.head.config.storage.node_capacity_bytes is not None:
+            fix += ". `storage.node_capacity_bytes` also limits each node"
+        yield Condition.STORE_FILLING_UP.create_finding(None, describe_forecast(forecast), fix)
 
 
 def detect_parity_failures(observation: Observation) -> Iterator[Finding]:

@@ -6,6 +6,7 @@ from xml.etree.ElementTree import Element
 from rich.filesize import decimal
 
 from fedvault.client.results import Evidence
+from fedvault.client.storage_forecast import describe_forecast
 from fedvault.formats.round_ids import describe_task
 from fedvault.ledger.descriptions import describe_update_readers
 from fedvault.ledger.heads import Head
@@ -99,6 +100,14 @@ def render_privacy(observation: Observation, head: Head) -> Element:
     return create_section("privacy", "Privacy", *(create_element("p", line) for line in lines))
 
 
+def _render_forecast(observation: Observation) -> Element | None:
+    if forecast := observation.forecast:
+        return create_element("p", f"Forecast: {describe_forecast(forecast)}.")
+    return (
+        create_note(f"No forecast: {observation.get_error('forecast')}.") if observation.has_quorum else None
+    )
+
+
 def render_storage(observation: Observation) -> Element:
     if (count := observation.blobs) is None:
         text = (
@@ -106,7 +115,7 @@ def render_storage(observation: Observation) -> Element:
             if observation.has_quorum
             else describe_unknown(observation)
         )
-        return create_section("storage", "Stored blobs", create_note(text))
+        return create_section("storage", "Stored blobs", create_note(text), _render_forecast(observation))
     status, progress = count.status, count.status.repair
     healthy_count = status.blob_count - status.degraded_count
     if count.is_outdated:
@@ -136,6 +145,7 @@ def render_storage(observation: Observation) -> Element:
         create_element("p", f"{healthy_count:,} of {status.blob_count:,} have all their shards."),
         create_element("p", unreadable, css="alert") if status.unreadable_count else None,
         create_note(f"{repair}. Counted {format_duration(max(observation.time - count.time, 0))} ago."),
+        _render_forecast(observation),
     )
 
 

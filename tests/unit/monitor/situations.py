@@ -6,6 +6,7 @@ from dataclasses import replace
 import msgspec
 
 from fedvault.client import results
+from fedvault.client.storage_forecast import StorageForecast
 from fedvault.client.storage_status import NodeStatus, RepairStatus, StorageStatus
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.audits import READABLE_EXCLUSION_PREFIX
@@ -73,6 +74,7 @@ class Situation(Scenario):
             unreachable=[],
             tasks=[TaskObservation(item, **fields) for item in head.list_tasks()],
             blobs=create_blob_count(0, 0),
+            forecast=StorageForecast(10**12, 10**9, 1000 * 86_400, {"default": 144_000}),
             evidence=[],
             models=[],
             baseline=self.baseline,
@@ -85,7 +87,9 @@ class Situation(Scenario):
 
     def lose_quorum(self):
         self.stop(*(f"member-0{index}-validator" for index in (4, 5, 6)))
-        self.fields |= dict.fromkeys(("unreachable", "tasks", "blobs", "evidence", "baseline", "changes"))
+        self.fields |= dict.fromkeys(
+            ("unreachable", "tasks", "blobs", "forecast", "evidence", "baseline", "changes")
+        )
         self.fields["has_quorum"] = False
 
     def refuse_access(self, cause=RefusalCause.SUSPENDED):
@@ -196,6 +200,10 @@ SITUATIONS = {
     ),
     Condition.BLOBS_UNREADABLE: (set_fields(blobs=create_blob_count(70, 67)), None, Condition.BLOBS_DEGRADED),
     Condition.BLOBS_DEGRADED: (set_fields(blobs=create_blob_count(70, 0)), None),
+    Condition.STORE_FILLING_UP: (
+        set_fields(forecast=StorageForecast(10**9, 10**9, 86_400, {"default": 145}, True)),
+        None,
+    ),
     Condition.PARITY_CHECK_FAILED: (set_fields(blobs=create_blob_count(0, 0, [UNPROVEN_NODE])), NODE),
     Condition.ROUND_OVERDUE: (
         lambda situation: situation.task_fields.update(remaining_seconds=-601.0),

@@ -9,8 +9,9 @@ from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.requests import StoreShard
 from fedvault.services.storage.collector import Collector
 from fedvault.services.storage.erased_uploads import UploadEraser
-from fedvault.services.storage.shard_files import HEADER_BYTES, DamagedShardError
+from fedvault.services.storage.shard_files import DamagedShardError
 from fedvault.services.storage.uploads import Uploads
+from fedvault.shards.file_layout import HEADER_BYTES
 from tests.support.uncertified_uploads import SENDER, UncertifiedUploads, erase_uploads
 
 

@@ -15,7 +15,8 @@ from fedvault.services.storage import cache
 from fedvault.services.storage.cache import ENTRY_OVERHEAD_BYTES, MAX_CACHE_BYTES, LruCache
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.reads import MAX_PACED_READS_PER_ORGANIZATION
-from fedvault.services.storage.shard_files import HEADER_BYTES, DamagedShardError
+from fedvault.services.storage.shard_files import DamagedShardError
+from fedvault.shards.file_layout import HEADER_BYTES
 from tests.support.storage_node import CURRENT_ROUND
 from tests.support.stored_shard import SENDER, StoredShard
 

@@ -13,6 +13,7 @@ from fedvault.cli.output import format_bytes, format_records, format_table, prin
 from fedvault.errors import IntegrityError
 
 if TYPE_CHECKING:
+    from fedvault.client.storage_forecast import StorageForecast
     from fedvault.client.storage_status import NodeStatus, StorageStatus
 
 UNREADABLE_MESSAGE = "blobs are unreadable. Start the unreachable and lost nodes, and erase none of them"
@@ -32,7 +33,10 @@ def _list_problems(node: "NodeStatus") -> list[str]:
     return [text for text, is_true in conditions.items() if is_true]
 
 
-def _format_status(status: "StorageStatus", show_all: bool) -> Iterator[str]:
+def _format_status(
+    status: "StorageStatus", forecast: "StorageForecast | None", show_all: bool
+) -> Iterator[str]:
+    from fedvault.client.storage_forecast import describe_forecast
     from fedvault.formats.round_ids import build_round_id
 
     problems = f"{status.degraded_count} degraded, {status.unreadable_count} unreadable"
@@ -62,6 +66,7 @@ def _format_status(status: "StorageStatus", show_all: bool) -> Iterator[str]:
     used_bytes = sum(node.used_bytes or 0 for node in status.nodes)
     reachable_count = sum(node.is_reachable for node in status.nodes)
     yield f"Nodes: {reachable_count} of {len(status.nodes)} reachable, {format_bytes(used_bytes)} used"
+    yield f"{'Warning' if forecast and forecast.is_imminent else 'Forecast'}: {describe_forecast(forecast)}"
     rows = [
         (
             node.name,
@@ -87,18 +92,26 @@ def storage() -> None:
 @click.option("--all", "show_all", is_flag=True, help="List the healthy nodes too.")
 @client_options(120)
 def show_status(show_all: bool, home: Path, timeout: float) -> None:
-    """Show degraded blobs, the progress of repair, and nodes with a problem.
+    """Show degraded blobs, the progress of repair, when the store is full, and nodes with a problem.
 
     The exit status is 1 if a blob is unreadable.
     """
+    import asyncio
+
     from msgspec import to_builtins
 
+    from fedvault.client.session import Session
+    from fedvault.client.storage_forecast import fetch_forecast
     from fedvault.client.storage_status import get_storage_status
 
+    async def fetch_results(session: Session) -> tuple["StorageStatus", "StorageForecast | None"]:
+        return await asyncio.gather(get_storage_status(session), fetch_forecast(session))
+
     with open_client(home) as client:
-        status = client.run(get_storage_status(client.session), timeout)
+        status, forecast = client.run(fetch_results(client.session), timeout)
     failure = {"error": "integrity", "message": UNREADABLE_MESSAGE} if status.unreadable_count else {}
-    print_result(to_builtins(status) | failure, _format_status(status, show_all))
+    result = to_builtins(status) | {"forecast": to_builtins(forecast)} | failure
+    print_result(result, _format_status(status, forecast, show_all))
     click.get_current_context().exit(IntegrityError.exit_status if failure else 0)
 
 

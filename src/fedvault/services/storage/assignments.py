@@ -18,7 +18,8 @@ from fedvault.formats.encoding import decode, decode_typed, encode
 from fedvault.formats.round_ids import RoundId, TaskRound, format_round_id, parse_round_id
 from fedvault.formats.state import BlobEntry
 from fedvault.services.storage.database_file import DatabaseFile
-from fedvault.services.storage.shard_files import ShardKey, compute_file_size
+from fedvault.services.storage.shard_files import ShardKey
+from fedvault.shards.file_layout import compute_file_size
 
 FORMAT_VERSION = 1
 MEMORY_PATH = ":memory:"

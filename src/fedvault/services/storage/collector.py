@@ -26,12 +26,8 @@ from fedvault.remote.parity_checks import run_parity_check
 from fedvault.runtime.tasks import sleep_until_tick, wait_uninterrupted
 from fedvault.services.storage.challenges import verify_copy
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.shard_files import (
-    DamagedShardError,
-    ShardKey,
-    UnusableShardError,
-    compute_file_size,
-)
+from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, UnusableShardError
+from fedvault.shards.file_layout import compute_file_size
 
 COLLECTION_INTERVAL_SECONDS = 2.0
 RETRY_SECONDS = 15.0

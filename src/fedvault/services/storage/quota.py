@@ -4,15 +4,19 @@ import asyncio
 import os
 from collections import defaultdict
 from functools import lru_cache
+from pathlib import Path
 from statistics import median_high
 from typing import Literal, TypeAlias
+
+from blake3 import blake3
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, PayloadShape
 from fedvault.formats.config import StorageParameters
 from fedvault.ledger.placement import count_by_owner
 from fedvault.services.storage.replica import LedgerReplica
-from fedvault.services.storage.shard_files import ShardFiles, compute_file_size
+from fedvault.services.storage.shard_files import ShardFiles
+from fedvault.shards.file_layout import compute_file_size
 
 Purpose: TypeAlias = Literal["update", "repair", "model"]
 
@@ -22,6 +26,7 @@ DATABASE_RESERVE_BYTES = 16 * 2**20
 # The free space assumed for a filesystem that reports no size. A write that does not fit is still refused as
 # no_capacity.
 UNKNOWN_FREE_BYTES = 2**50
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 @lru_cache(maxsize=4)
@@ -59,6 +64,17 @@ def compute_reserve_fraction(node_count: int, shard_count: int, capped_count: in
         return REPAIR_RESERVE_FRACTION
     target_count = max(spare_count - capped_count, 1)
     return max(REPAIR_RESERVE_FRACTION, min(1 / (target_count + 1), spare_count / node_count))
+
+
+@lru_cache(maxsize=4)
+def compute_disk_id(device: int) -> int:
+    """Return a number for that filesystem of this host. The containers of a host share its boot id."""
+    try:
+        host = BOOT_ID_PATH.read_text()
+    except OSError:
+        host = os.uname().nodename
+    # A gauge is a float, which holds 6 bytes exactly.
+    return int.from_bytes(blake3(f"{host} {device}".encode()).digest(6))
 
 
 class DiskQuota:
@@ -108,12 +124,28 @@ class DiskQuota:
             for node_count in range(active_count, len(config.nodes) + 1)
         )
 
-    def has_capacity(self, size: int, purpose: Purpose) -> bool:
-        used_bytes, free_bytes = self.get_usage()
+    def _compute_room(self, used_bytes: int, free_bytes: int, purpose: Purpose) -> float:
+        """Return the free bytes beyond the reserves that `purpose` may not use."""
         reserve = 0.0 if purpose == "model" else MODEL_RESERVE_SHARDS * self.compute_max_file_bytes("model")
         if purpose == "update":
             reserve += self._get_reserve_fraction() * (used_bytes + free_bytes)
-        return size + reserve <= free_bytes
+        return free_bytes - reserve
+
+    def has_capacity(self, size: int, purpose: Purpose) -> bool:
+        return size <= self._compute_room(*self.get_usage(), purpose)
+
+    def get_room_gauges(self) -> dict[str, float]:
+        """Return the bytes that updates may still take, with the trash emptied.
+
+        `disk_room_bytes` ignores `node_capacity_bytes`. Nodes with an equal `disk_id` compete for it.
+        """
+        used_bytes, free_bytes = self.get_usage()
+        disk_free_bytes = self._get_disk_free_bytes() - DATABASE_RESERVE_BYTES
+        gauges = {
+            key: max(self._compute_room(used_bytes, size, "update") + self.trash_bytes, 0.0)
+            for key, size in (("room_bytes", free_bytes), ("disk_room_bytes", disk_free_bytes))
+        }
+        return gauges | {"disk_id": compute_disk_id(os.stat(self._files.directory.parent).st_dev)}
 
     async def purge_trash(self, min_age_seconds: float) -> None:
         self.trash_bytes = await asyncio.to_thread(self._files.purge_trash, min_age_seconds)

@@ -24,8 +24,9 @@ from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.cache import is_in_use
 from fedvault.services.storage.freshness import ReplicaFreshness
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, compute_file_size
+from fedvault.services.storage.shard_files import DamagedShardError, ShardKey
 from fedvault.shards.errors import describe_blob
+from fedvault.shards.file_layout import compute_file_size
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard
 from fedvault.shards.parity_terms import compute_terms, derive_seed

@@ -23,8 +23,8 @@ from fedvault.services.storage.assignments import Assignment, get_position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.pacer import HANDSHAKE_COST_BYTES
 from fedvault.services.storage.shard_drafts import ShardDraft, ShardImage
-from fedvault.services.storage.shard_files import BLOCK_BYTES
 from fedvault.shards.codec import rebuild_stripes, try_rebuild_stripes
+from fedvault.shards.file_layout import BLOCK_BYTES
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedTable, verify_shard, verify_table
 from fedvault.transfers.peer_health import FAILED_REPAIR_SECONDS, FAILURE_COST

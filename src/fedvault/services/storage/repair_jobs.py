@@ -17,8 +17,8 @@ from fedvault.services.storage.rebuilder import Rebuilder, discard_drafts
 from fedvault.services.storage.relocations import MAX_PENDING_RELOCATIONS, Relocator
 from fedvault.services.storage.repairer_election import RepairerElection
 from fedvault.services.storage.restoration import Restorer
-from fedvault.services.storage.shard_files import compute_file_size
 from fedvault.shards.errors import InvalidBlobError
+from fedvault.shards.file_layout import compute_file_size
 
 # With several repairs, the scheduler has reads to start while other blobs wait for a table, a last source or
 # an upload. Each costs about 20 MB with 60 MB blobs (journal/205).

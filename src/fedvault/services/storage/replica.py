@@ -28,7 +28,8 @@ from fedvault.services.storage.assignments import (
     format_property_name,
     get_position,
 )
-from fedvault.services.storage.shard_files import ShardKey, compute_file_size
+from fedvault.services.storage.shard_files import ShardKey
+from fedvault.shards.file_layout import compute_file_size
 
 
 class ForeignDatabaseError(InvalidInputError):

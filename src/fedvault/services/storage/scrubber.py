@@ -17,7 +17,8 @@ from fedvault.services.storage.assignments import FIRST_POSITION, Assignment, Po
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.own_state import OwnStateController
 from fedvault.services.storage.repairer_election import TAKEOVER_SECONDS
-from fedvault.services.storage.shard_files import ROUNDS_PER_BUCKET, UnusableShardError, compute_file_size
+from fedvault.services.storage.shard_files import ROUNDS_PER_BUCKET, UnusableShardError
+from fedvault.shards.file_layout import compute_file_size
 from fedvault.shards.geometry import Geometry
 
 # The pauses of one pass add up to this period. It leaves a day of the promised 14 for the reads and for round

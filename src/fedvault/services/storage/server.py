@@ -252,8 +252,10 @@ class StorageServer:
             "repair_bytes_per_second": self._repairer.jobs.get_rate(),
             **{f"{name}_total": count for name, count in node.counters.items()},
         }
-        if checks_disk and self._is_ready.is_set() and self._is_full():
-            gauges["is_full"] = 1
+        if checks_disk and self._is_ready.is_set():
+            gauges |= node.quota.get_room_gauges()
+            if self._is_full():
+                gauges["is_full"] = 1
         if node.has_unwritable_shards:
             gauges["has_unwritable_shards"] = 1
         if node.has_stale_receipts:

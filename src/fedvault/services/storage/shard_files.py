@@ -24,7 +24,7 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from fedvault.errors import InvalidInputError, UnavailableError
-from fedvault.formats.blobs import Blob, BlobHeader
+from fedvault.formats.blobs import Blob
 from fedvault.formats.encoding import Buffer, Digest, Unsigned, decode, encode
 from fedvault.formats.round_ids import (
     TASK_NAME_PATTERN,
@@ -40,13 +40,12 @@ from fedvault.runtime.buffers import MIN_POOLED_BYTES, BufferPool
 from fedvault.runtime.files import create_directory, inherit_owner, sync_descriptor, sync_directory
 from fedvault.services.storage.shard_drafts import ShardDraft, ShardImage, TemporaryShard
 from fedvault.shards.errors import ShardHashError
+from fedvault.shards.file_layout import BLOCK_BYTES, HEADER_BYTES, compute_data_offset, compute_file_size
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable, verify_shard, verify_table
 
 MAGIC = b"FVSHARD\0"
 FORMAT_VERSION = 1
-HEADER_BYTES = 1024
-BLOCK_BYTES = 4096
 ROUNDS_PER_BUCKET = 256
 
 _FINGERPRINT_FIELD = slice(HEADER_BYTES - 64, HEADER_BYTES)
@@ -138,15 +137,6 @@ def _list_directory(directory: Path) -> list[Path]:
     return []
 
 
-def _get_data_offset(geometry: Geometry) -> int:
-    return round_up(HEADER_BYTES + geometry.table_bytes, BLOCK_BYTES)
-
-
-def compute_file_size(header: BlobHeader) -> int:
-    geometry = Geometry(header)
-    return _get_data_offset(geometry) + round_up(geometry.shard_bytes, BLOCK_BYTES)
-
-
 def _encode_fingerprint(blob: Blob, fingerprint: bytes | None) -> bytes:
     return fingerprint + blake3(blob.shard_root + fingerprint).digest() if fingerprint else b""
 
@@ -164,7 +154,7 @@ def _encode_head(
     header = _PREFIX.pack(MAGIC, FORMAT_VERSION, len(metadata)) + metadata
     field = _encode_fingerprint(blob, fingerprint)
     header = header.ljust(HEADER_BYTES - len(field), b"\0") + field
-    return (header + table).ljust(_get_data_offset(Geometry(blob.header)), b"\0")
+    return (header + table).ljust(compute_data_offset(Geometry(blob.header)), b"\0")
 
 
 class ShardFiles:
@@ -410,7 +400,7 @@ class ShardFiles:
         A read that includes the last stripe also checks the padding. Raise DamagedShardError.
         """
         geometry, file_size = Geometry(blob.header), compute_file_size(blob.header)
-        data_offset, data_bytes = _get_data_offset(geometry), len(stripes) * geometry.chunk_bytes
+        data_offset, data_bytes = compute_data_offset(geometry), len(stripes) * geometry.chunk_bytes
         start = data_offset + stripes.start * geometry.chunk_bytes
         end = file_size if stripes.stop == geometry.stripe_count else start + data_bytes
         size, (head, data) = self._read_ranges(key, self.buffers, (0, data_offset), (start, end))
@@ -437,7 +427,7 @@ class ShardFiles:
     def read_unverified(self, blob: Blob, key: ShardKey, stripes: range, buffers: BufferPool) -> memoryview:
         """Return the chunks of `stripes` for a reader that checks them. Raise DamagedShardError."""
         geometry = Geometry(blob.header)
-        start = _get_data_offset(geometry) + stripes.start * geometry.chunk_bytes
+        start = compute_data_offset(geometry) + stripes.start * geometry.chunk_bytes
         _, (data,) = self._read_ranges(key, buffers, (start, start + len(stripes) * geometry.chunk_bytes))
         return data
 

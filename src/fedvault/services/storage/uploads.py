@@ -25,8 +25,9 @@ from fedvault.services.storage.move_admission import MoveAdmission
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.quota import Purpose
 from fedvault.services.storage.shard_drafts import ShardImage
-from fedvault.services.storage.shard_files import ShardKey, compute_file_size
+from fedvault.services.storage.shard_files import ShardKey
 from fedvault.shards.errors import ShardHashError, describe_blob
+from fedvault.shards.file_layout import compute_file_size
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedTable, verify_table
 

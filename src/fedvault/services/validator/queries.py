@@ -40,7 +40,7 @@ from fedvault.ledger.transition import set_final_model
 from fedvault.runtime.tasks import ConditionWaiters
 from fedvault.services.validator.change_lookup import read_notable_changes
 from fedvault.services.validator.model_lookup import ModelIndex, read_input_rounds
-from fedvault.services.validator.round_pages import read_audits, read_evaluations, read_models
+from fedvault.services.validator.round_pages import read_audits, read_evaluations, read_models, read_usage
 from fedvault.services.validator.round_times import CommitTimes, read_close_bracket
 
 EVIDENCE_PAGE_SIZE = 10_000
@@ -207,6 +207,8 @@ class LedgerQueries:
                 return read_models(self.ledger, query, record_count)
             case requests.EvaluationsQuery():
                 return read_evaluations(self.ledger, query, record_count)
+            case requests.UsageQuery():
+                return read_usage(self.ledger, query, record_count)
             case requests.ClosesQuery():
                 return read_close_bracket(self.ledger, query)
             case requests.CommitTimeQuery():
