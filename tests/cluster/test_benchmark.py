@@ -217,6 +217,7 @@ def test_masked_rounds_clip_the_large_updates_that_the_warm_up_excludes(tmp_path
     assert (entry["clipped_count"], entry["excluded_count"]) == (1, 0)
     assert entry["close_to_model_seconds"] < entry["last_submit_to_model_seconds"] <= entry["round_seconds"]
     assert entry["cpu_seconds"]["inspector"] > 0
+    assert report["peak_memory_bytes"]["front"] > 0
 
 
 def test_masked_check_refuses_a_model_with_one_other_update(create_cluster):

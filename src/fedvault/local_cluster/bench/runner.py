@@ -127,9 +127,12 @@ class Benchmark:
 
     def _list_processes(self) -> Iterator[tuple[str, int]]:
         yield from (("member", pid) for pid in self._members.pids)
+        servers = []
         for process in self.cluster.select_processes():
             if pid := self.cluster.get_pid(process.name):
+                servers.append((process.address, pid))
                 yield from ((process.role, item) for item in usage.list_process_tree(pid))
+        yield from (("front", pid) for pid in usage.list_front_pids(servers))
         yield from (("auditor", pid) for pid in self._auditors.pids)
         yield from (("relay", pid) for pid in (self.network.relay_pids if self.network else ()))
 

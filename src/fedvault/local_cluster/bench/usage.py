@@ -1,16 +1,33 @@
 """CPU time and peak memory of other processes (Linux)."""
 
+import os
 import re
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
+
+from fedvault.network import front
 
 
 def list_process_tree(pid: int) -> list[int]:
     with suppress(OSError):
         return [pid, *map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
     return []
+
+
+def list_front_pids(servers: Iterable[tuple[str, int]]) -> list[int]:
+    """Return the fronts of `servers`, which has addresses and pids. A front is in no server's process tree."""
+    ports, pids = set(), []
+    for address, pid in servers:
+        with suppress(OSError):
+            ports.add((address, os.readlink(f"/proc/{pid}/ns/net")))
+    for path in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError, ValueError):
+            arguments = os.fsdecode((path / "cmdline").read_bytes()).split("\0")
+            if (arguments[arguments.index(front.__name__) + 1], os.readlink(path / "ns/net")) in ports:
+                pids.append(int(path.name))
+    return pids
 
 
 def read_cpu_seconds(pid: int) -> float:
