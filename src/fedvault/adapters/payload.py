@@ -4,6 +4,7 @@ import math
 import os
 import weakref
 from collections.abc import Iterator
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, Protocol, TypeAlias
 
@@ -22,6 +23,7 @@ from fedvault.formats.spec import (
 )
 
 Array: TypeAlias = NDArray[Any]
+TensorRange: TypeAlias = tuple[str, tuple[int, ...], int, int]
 
 PART_BYTES = 2**22
 
@@ -84,6 +86,17 @@ class PayloadFile:
             raise InvalidInputError("the file changed while it was read. Wait until saving has finished")
 
 
+@lru_cache(maxsize=8)
+def _locate_tensors(spec: AdapterSpec, dtype: str) -> tuple[bytes, tuple[TensorRange, ...]]:
+    """Return the header and the ranges. A submission needs them about ten times."""
+    ranges, start = [], 0
+    for tensor in spec.tensors:
+        end = start + math.prod(tensor.shape)
+        ranges.append((tensor.name, tensor.shape, start, end))
+        start = end
+    return build_payload_header(spec, dtype), tuple(ranges)
+
+
 class PayloadLayout:
     """The header and tensor offsets that every payload of `spec` has. Models use `dtype="float32"`.
 
@@ -93,15 +106,9 @@ class PayloadLayout:
     def __init__(self, spec: AdapterSpec, dtype: str | None = None) -> None:
         dtype = dtype or spec.dtype
         self.dtype = get_dtype(dtype)
-        self.ranges: list[tuple[str, tuple[int, ...], int, int]] = []
-        start = 0
-        for tensor in spec.tensors:
-            end = start + math.prod(tensor.shape)
-            self.ranges.append((tensor.name, tensor.shape, start, end))
-            start = end
-        self.header = build_payload_header(spec, dtype)
-        self.element_count = start
-        self.shape = PayloadShape(len(self.header), start, ELEMENT_BYTES[SAFETENSORS_DTYPES[dtype]])
+        self.header, self.ranges = _locate_tensors(spec, dtype)
+        self.element_count = count = self.ranges[-1][3] if self.ranges else 0
+        self.shape = PayloadShape(len(self.header), count, ELEMENT_BYTES[SAFETENSORS_DTYPES[dtype]])
         self.length = self.shape.length
 
     def matches(self, buffer: PayloadBytes) -> bool:

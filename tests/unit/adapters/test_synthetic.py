@@ -53,3 +53,10 @@ def test_updates_are_valid_deterministic_and_distinct(tmp_path, dtype):
 def test_bad_layout_is_refused(tmp_path, fields, message):
     with pytest.raises(InvalidInputError, match=f"layout.json: .*{message}"):
         load_layout(write_layout(tmp_path, **fields))
+
+
+def test_layouts_of_one_spec_and_dtype_share_their_header(tmp_path):
+    spec, _ = load_layout(write_layout(tmp_path, dtype="bfloat16"))
+    first, second, model = PayloadLayout(spec), PayloadLayout(spec), PayloadLayout(spec, "float32")
+    assert first.header is second.header and first.ranges is second.ranges
+    assert (b'"BF16"' in first.header, b'"BF16"' in model.header) == (True, False)
