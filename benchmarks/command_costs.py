@@ -2,8 +2,8 @@
 
 python -m benchmarks.command_costs [--members 4] CASE...
 
-Each case runs four masked rounds on loopback. One member uses the commands in the odd rounds, and a long-lived
-Client in the even ones. The CPU time is that of the command or of this process, without the servers'.
+Each case runs four masked rounds on loopback. One member uses the commands in odd rounds, and a long-lived
+Client in even ones. The CPU time is that of the command or of this process, without the servers'.
 """
 
 import argparse

@@ -17,7 +17,7 @@ def list_process_tree(pid: int) -> list[int]:
 
 
 def list_front_pids(servers: Iterable[tuple[str, int]]) -> list[int]:
-    """Return the fronts of `servers`, which has addresses and pids. A front is in no server's process tree."""
+    """Return the fronts of `servers`, which has addresses and pids. A front is no child of a server."""
     ports, pids = set(), []
     for address, pid in servers:
         with suppress(OSError):
