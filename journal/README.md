@@ -92,6 +92,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2420 Any model as one vector](2420-any-model-as-one-vector.md) | Only the reader and the writer know the kind of model. distilgpt2 ends within 0.01% of FedAvg. | Holds |
 | [2421 Scales and floors of running statistics](2421-scales-and-floors-of-running-statistics.md) | A fresh variance has the scale 2^10, and each keeps 1/16 of its parent. A liar can still spoil them. | Holds |
 | [2460 A second reading of the tests, after masks became the default](2460-a-second-reading-of-the-tests.md) | Forged updates, failed writes and faulty relays ran only in plaintext, and the simulator sent no outline. They now run, and pass. | Holds |
+| [2461 A second reading of moved shards](2461-a-second-reading-of-moved-shards.md) | Four rules of a node's state had lost their tests, and have them again. Five faults of the new rules were reproduced. | Holds |
 | [2422 The initial bound and the delta of running statistics](2422-the-initial-bound-of-running-statistics.md) | Such a model's default bound is at least 32, and 8 bits are refused. No default suits every adapter. | Holds |
 | [2423 Near copies with dominant values](2423-near-copies-with-dominant-values.md) | The radius follows the values that a few outliers dominate. SGD after a rollback stays refused. | Holds |
 | [2440 A failed challenge moves a shard](2440-a-failed-challenge-moves-a-shard.md) | Only an outage loses a node, which returns without a wait. A quorum's failed challenges move one shard. | Holds |

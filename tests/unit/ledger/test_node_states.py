@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
+from fedvault.formats.blobs import Code
 from fedvault.formats.encoding import Tag, encode
 from fedvault.formats.governance import SetParameters, SetRoles
 from fedvault.formats.repair import OwnNodeStateRecord
@@ -288,3 +289,48 @@ def test_version_4_limits_a_nodes_returns_by_its_own_budget():
     scenario.commit(scenario.create_declaration("validators"))
     scenario.assert_refused(scenario.create_own_change("active"), match=NODE_CHANGES.name)
     assert CONFIG_CHANGES.get_usage(scenario.ledger.tables, OWNER) == 0
+
+
+def test_version_4_takes_a_reinstatement_only_with_the_nodes_key_and_the_signed_times():
+    scenario = NodeScenario(version=4)
+    scenario.commit(scenario.create_declaration("validators"))
+    record = scenario.create_own_change("active")
+    for key_name in ("storage-1", "admin", "validator"):
+        signature = get_key(OWNER, key_name).sign(
+            Tag.OWN_NODE_STATE, scenario.consortium.consortium_id, record.change
+        )
+        scenario.assert_refused(replace(record, signature=signature), match="signature")
+    scenario.assert_refused(replace(record, times_ms=(DAY_MS,) * 7), IntegrityError)
+    scenario.assert_refused(replace(record, times_ms=record.times_ms + (DAY_MS,) * 8), IntegrityError)
+    scenario.set_state_as_admin("active")
+    scenario.commit(scenario.create_declaration("validators"))
+    scenario.assert_refused(record, match="sequence=0")
+
+
+@pytest.mark.parametrize("steps", ["lost", "draining", "validators lost", "draining validators"])
+def test_version_4_lets_no_node_undo_a_state_that_the_admin_key_set(steps):
+    scenario = NodeScenario(version=4)
+    for step in steps.split():
+        if step == "validators":
+            scenario.commit(scenario.create_declaration(step))
+        else:
+            scenario.set_state_as_admin(step)
+    scenario.assert_refused(scenario.create_own_change("active", DAY_MS), match="no automatic declaration")
+
+
+def test_version_4_charges_a_return_to_no_other_node_and_keeps_the_sequence_of_its_owner():
+    scenario = NodeScenario(version=4)
+    admin_change = create_state_record(scenario.consortium, scenario.ledger.head, NODE_ID, "draining")
+    for node_id in (*[NODE_ID] * (NODE_CHANGES.capacity // 2), NODE_ID + 1):
+        scenario.commit(scenario.create_declaration("validators", node_id=node_id))
+        scenario.commit(scenario.create_own_change("active", node_id=node_id))
+    scenario.commit(admin_change)
+
+
+def test_version_3_refuses_an_own_declaration_while_only_an_earlier_code_fits():
+    scenario = NodeScenario(6)
+    scenario.run_round()
+    scenario.commit_changes(SetParameters(code=Code(4, 2)))
+    scenario.commit(scenario.create_declaration("validators", node_id=0))
+    scenario.assert_refused(scenario.create_declaration("node", node_id=1), match="cannot hold 6 shards")
+    scenario.commit(scenario.create_declaration("validators", node_id=1))
