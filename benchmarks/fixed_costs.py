@@ -1,6 +1,6 @@
-"""The time and CPU time of bursts, of rounds with tiny updates, and of an idle consortium.
+"""The CPU time of rounds with tiny updates, and of an idle consortium.
 
-python benchmarks/cpu_goals.py [--members 40] {burst,tiny} [--privacy plaintext] [--aggregators members]
+python benchmarks/fixed_costs.py [--members 40] [--privacy plaintext] [--aggregators members]
 
 It also runs with the interpreter of release 0.3. `machine` is the CPU time of all cores by /proc/stat, so it
 includes every process and the kernel's threads, and is valid only on a machine that runs nothing else.
@@ -25,7 +25,7 @@ from fedvault.local_cluster.creation import create_default_settings
 MODULE = "base_model.model.layers.0.q_proj"
 # 2,240 values, the fewest that a masked task accepts.
 TINY_TENSORS = [[f"{MODULE}.lora_A.weight", [4, 280]], [f"{MODULE}.lora_B.weight", [280, 4]]]
-SPREAD_SECONDS = {"burst": (0.0, 0.0), "tiny": (10.0, 10.0, 0.0)}
+SPREAD_SECONDS = (10.0, 10.0, 0.0)
 IDLE_DELAY_SECONDS, IDLE_SECONDS = 5.0, 10.0
 
 
@@ -52,7 +52,6 @@ def measure_idle_cores(benchmark):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("case", choices=SPREAD_SECONDS)
     parser.add_argument("--members", type=int, default=40)
     parser.add_argument("--privacy", choices=["masked", "plaintext"])
     parser.add_argument("--aggregators", metavar="members|NAME,...")
@@ -60,15 +59,13 @@ def main():
     settings = override_aggregators(create_default_settings(options.members), options.aggregators, None)
     if options.privacy:
         settings = replace(settings, aggregation=replace(settings.aggregation, privacy=options.privacy))
-    spreads, layout = SPREAD_SECONDS[options.case], None
     with tempfile.TemporaryDirectory() as directory:
-        if options.case == "tiny":
-            layout = Path(directory, "layout.json")
-            layout.write_text(json.dumps({"dtype": "float32", "tensors": TINY_TENSORS}))
+        layout = Path(directory, "layout.json")
+        layout.write_text(json.dumps({"dtype": "float32", "tensors": TINY_TENSORS}))
         with run_benchmark_cluster(
-            settings, layout, None, len(spreads), 600, Conditions(Traffic())
+            settings, layout, None, len(SPREAD_SECONDS), 600, Conditions(Traffic())
         ) as benchmark:
-            for spread_seconds in spreads:
+            for spread_seconds in SPREAD_SECONDS:
                 figures = benchmark.run_round(spread_seconds, counts_usage=True)
                 print(
                     f"spread={spread_seconds:g} round={figures.round_seconds:.2f} "
@@ -76,8 +73,7 @@ def main():
                     f"close={figures.close_to_model_seconds:.2f} {format_roles(figures.cpu_seconds)}",
                     flush=True,
                 )
-            if options.case == "tiny":
-                measure_idle_cores(benchmark)
+            measure_idle_cores(benchmark)
 
 
 if __name__ == "__main__":
