@@ -2,7 +2,9 @@
 
 import math
 
+import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 from tests.cluster.harness import write_sliced_layout
 from tests.support.proxied_commands import MEMBER, count_proxy_bytes, write_update
@@ -26,10 +28,16 @@ def test_upload_continues_after_resets_and_a_restart(create_cluster, tmp_path, s
 
 
 def test_submission_downloads_no_parent_that_its_directory_has(create_cluster, tmp_path):
-    cluster = create_cluster(layout=write_sliced_layout(tmp_path, 8), aggregation={"privacy": "masked"})
+    """A plain safetensors model is saved with its fingerprint, unlike a LoRA adapter."""
+    values, update = (
+        np.random.default_rng(0).standard_normal((2, 64, 256), "f4"),
+        tmp_path / "update.safetensors",
+    )
+    save_file({"layer.weight": values[0]}, tmp_path / "initial.safetensors")
+    save_file({"layer.weight": values[0] + values[1] / 1000}, update)
+    cluster = create_cluster(model=tmp_path / "initial.safetensors", aggregation={"privacy": "masked"})
     cluster.run_cli("model", "get", "--output", tmp_path / "parent", home="member-01")
-    write_update(cluster, tmp_path / "update")
-    cluster.run_cli("submit", tmp_path / "update", "--parent", tmp_path / "parent", home="member-02")
+    cluster.run_cli("submit", update, "--parent", tmp_path / "parent", home="member-02")
     # The home keeps every parent that it downloads.
     assert not (cluster.get_home("member-02") / "cache" / "models").exists()
 
