@@ -16,8 +16,8 @@ forwarded no reply and closed the stream after 10.2 s censored a trainer until i
 
 A gateway could also refuse the client in the name of an unpinned server, which ended the session without a failure.
 
-A gateway that adds just under 5 s to each round trip is still kept. The submission's attempts last 15 s, so by the constants that only
-costs time, but `doctor`'s probes would time out. This was not run. With periodic resets, a faulty gateway gets every second turn.
+A gateway that adds just under 5 s to each round trip is still kept. With 4.5 s, a submission took 30 s. The probes of `doctor`
+and `monitor` have shorter timeouts, and were not run. With periodic resets, a faulty gateway gets every second turn.
 
 ## One quota for a port
 
@@ -45,6 +45,9 @@ At 2 Mbit/s, hedges still fed themselves: a cancelled transfer's bytes cross the
 and 1.15, and were dropped. Instead, behind a proxy or a gateway and below 25 MB/s, each hedge of a peer that does deliver doubles all deadlines, up to eightfold, and
 32 completions undo one doubling. That gave 1.17 and 1.12. A slow liar can so cost eight times as long there. A silent peer doubles nothing.
 
+Through a proxy of 0.7 Mbit/s, a model of 32 MB had not arrived after 720 s and 65 MB. It now takes 386 s and 34.6 MB, and release 0.3 took 461 s and 41 MB.
+Links that slow without a proxy were not measured.
+
 A window that takes a second whatever its size shrinks to one stripe. The cost on a fast link with a long round trip was not measured.
 
 ## The last transfers on an idle link
@@ -55,6 +58,8 @@ In a unit test, that hedges at 4 to 5 s a transfer that would end at 7.5 s. It i
 
 ## Smaller decisions
 
+- A reset between a shard's last byte and its receipt repeated the shard. The client now first asks for the receipt without a body. A restarted upload with resets,
+  on a starved core, sent 1.43, 1.92 and 2.56 times its payload before, and 1.37 to 1.47 in six runs after. About 1.3 were missing.
 - A pull was excused while under half of the shards were stored. With 2+4 shards, the tolerated liars hold two thirds. The excuse now also ends at `data_shards`.
 - An erasure deletes every uncertified masked upload of the member up to its round, also on a node without its database. Such a file may belong to a lost block,
   but its fingerprint cannot show that it is another update, and no later round can use it.
