@@ -4,11 +4,13 @@ import os
 import socket
 
 from fedvault.errors import UnavailableError
+from fedvault.local_cluster.ports import reserve_ports
 from fedvault.network import front
-from fedvault.network.shared_port import format_channel_name
+from fedvault.network.shared_port import PortClaim, format_channel_name
 from tests.known_issues.support import KnownIssueError, known_issue
-from tests.unit.network.support import run_async
-from tests.unit.network.test_shared_port import OWNER, create_named_server, start_port
+from tests.unit.network.support import create_server, handle_echo, run_async
+
+OWNER = "consortium/north"
 
 
 @known_issue
@@ -16,12 +18,15 @@ from tests.unit.network.test_shared_port import OWNER, create_named_server, star
 async def test_server_starts_although_another_user_has_the_name_of_its_front(monkeypatch):
     user_ids = iter([os.geteuid() + 1])
     monkeypatch.setattr(front, "read_peer_user", lambda channel: next(user_ids, os.geteuid()))
-    async with start_port() as (address, _):
+    server = create_server(handle_echo)
+    server.port_claim = PortClaim(OWNER, [b"server/validator"])
+    with reserve_ports(1) as port:
+        address = f"127.0.0.1:{port}"
         with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
             listener.bind(format_channel_name(address, OWNER))
             listener.listen()
             try:
-                await (server := create_named_server("validator")).start(address)
+                await server.start(address)
             except UnavailableError as error:
                 assert "has the name of the port's front" in str(error)
                 raise KnownIssueError("the server does not start") from error

@@ -20,9 +20,9 @@ from fedvault.formats.storage_requests import ForwardStripes
 from fedvault.remote.shard_uploads import PIECE_BYTES, open_upload
 from fedvault.remote.stored_shards import run_until_sufficient
 from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, Transfers, compute_transfer_timeout
+from fedvault.remote.windows import transfer_windows
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.scheduler import Job, Source
-from fedvault.transfers.windows import transfer_windows
 
 # Each forwarder connects to every holder.
 FORWARDER_COUNT, WINDOWS_IN_FLIGHT = 4, 6

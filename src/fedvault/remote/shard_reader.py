@@ -13,6 +13,7 @@ from fedvault.formats.requests import ReadShard
 from fedvault.formats.state import BlobEntry
 from fedvault.remote.payload_drafts import PayloadDraft
 from fedvault.remote.transfers import MIN_HOLDER_BYTES_PER_SECOND, Transfers, compute_transfer_timeout
+from fedvault.remote.windows import transfer_windows
 from fedvault.runtime.tasks import gather_all
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import decode_stripes
@@ -22,7 +23,6 @@ from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable, verify_shard, verify_table
 from fedvault.transfers.link_limit import TrafficClass
 from fedvault.transfers.scheduler import Job, Source
-from fedvault.transfers.windows import transfer_windows
 
 T = TypeVar("T")
 

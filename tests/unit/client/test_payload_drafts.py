@@ -4,7 +4,6 @@ import asyncio
 import os
 import random
 import stat
-from types import SimpleNamespace
 
 import pytest
 
@@ -117,14 +116,14 @@ def test_fast_download_into_memory_writes_no_file(tmp_path, monkeypatch):
 
 
 def test_download_whose_first_slices_arrive_late_and_together_has_a_file(tmp_path, monkeypatch):
-    times, read_stripes = [1.0], ShardReader.read_stripes
+    read_stripes = ShardReader.read_stripes
 
-    def read_slowly(*arguments):
-        times.append(1.0 + payload_drafts.SPILL_SECONDS)
-        return read_stripes(*arguments)
+    async def read_slowly(*arguments):
+        await asyncio.sleep(2 * payload_drafts.SPILL_SECONDS)
+        return await read_stripes(*arguments)
 
     monkeypatch.setattr(ShardReader, "read_stripes", read_slowly)
-    monkeypatch.setattr(payload_drafts, "time", SimpleNamespace(monotonic=lambda: times[-1]))
+    monkeypatch.setattr(payload_drafts, "SPILL_SECONDS", 0.1)
     with pytest.raises(UnavailableError):
         fill_draft(draft := PayloadDraft(SHAPE.length, BufferPool(0), tmp_path / "model"), PAYLOADS[0], 1)
     # A killed process does not close its draft.

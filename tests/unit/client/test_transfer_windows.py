@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from fedvault.transfers.windows import transfer_windows
+from fedvault.remote.windows import transfer_windows
 from tests.support.virtual_time import run_in_virtual_time
 
 STRIPE_BYTES, STRIPE_COUNT, WINDOW_STRIPES, ROUND_TRIP = 2**17, 2000, 32, 0.1
