@@ -56,7 +56,7 @@ def test_sharded_checkpoint_is_averaged_and_audited(create_cluster, tmp_path, pr
         parent = load_state(output / "model.safetensors")
         updates = [train_state(parent, 4 * number + index) for index in range(4)]
         error = cluster.run_cli("submit", output, "--parent", output, home="member-00", expected_status=2)
-        assert "equals its" in error["message"]
+        assert "equals its" in error["message"] and "PEFT" not in error["message"]
         for index, member in enumerate(cluster.members):
             directory = save_checkpoint(tmp_path / f"{member}-{number}", updates[index], index + 1)
             origin = ("--parent", output) if index % 2 else ("--round", number)

@@ -78,11 +78,6 @@ _FIELD_TYPES: dict[str, Any] = {
     **dict.fromkeys(("use_rslora", "use_dora", "use_qalora", "lora_bias", "fan_in_fan_out"), bool | None),
 }
 
-_LOAD_HINT = (
-    "Train from the global model: load it with "
-    "PeftModel.from_pretrained(base_model, directory, is_trainable=True)"
-)
-
 _logger = logging.getLogger(__name__)
 
 
@@ -137,6 +132,16 @@ def _check_pattern_order(actual: Any, expected: Any, spec: AdapterSpec) -> None:
                 f"field 'alpha_pattern' gives {module} the alpha {alpha}, expected {expected_alpha}: "
                 f"the first match counts, and the patterns' order must be {json.dumps(list(expected))}"
             )
+
+
+def describe_trainable_load(spec: AdapterSpec) -> str:
+    """PEFT refuses `is_trainable` for the prompt learning methods, which all have `num_virtual_tokens`."""
+    if "num_virtual_tokens" in json.loads(spec.adapter_config):
+        return (
+            "PeftModel.from_pretrained(base_model, directory), then call "
+            "model.prompt_encoder.requires_grad_() and set model.active_peft_config.inference_mode = False"
+        )
+    return "PeftModel.from_pretrained(base_model, directory, is_trainable=True)"
 
 
 def check_initial_config(config: Mapping[str, Any]) -> None:
@@ -208,5 +213,6 @@ def check_config(config: Mapping[str, Any], spec: AdapterSpec) -> None:
     ]
     if differences:
         is_fused = config.get("target_parameters") and has_expert_tensor(item.name for item in spec.tensors)
-        raise InvalidInputError(f"{'; '.join(differences)}. {EXPERT_HINT if is_fused else _LOAD_HINT}")
+        load_hint = f"Train from the global model: load it with {describe_trainable_load(spec)}"
+        raise InvalidInputError(f"{'; '.join(differences)}. {EXPERT_HINT if is_fused else load_hint}")
     _check_pattern_order(config.get("alpha_pattern"), expected.get("alpha_pattern"), spec)

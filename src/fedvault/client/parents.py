@@ -30,10 +30,16 @@ if TYPE_CHECKING:
     from fedvault.adapters.payload import PayloadBytes
     from fedvault.adapters.payload_elements import PayloadElements
 
-_UNTRAINED_ADVICE = (
-    "so it is untrained. PEFT saves an adapter with another name than 'default' in a subdirectory; "
-    "pass that one"
-)
+
+def _create_untrained_error(spec: AdapterSpec, comparison: str) -> InvalidInputError:
+    if get_model_format(spec).kind != "peft":
+        return InvalidInputError(
+            f"the update equals {comparison}, so it is untrained. Save the model after training it"
+        )
+    return InvalidInputError(
+        f"the adapter equals {comparison}, so it is untrained. PEFT saves an adapter with another name than "
+        "'default' in a subdirectory; pass that one"
+    )
 
 
 async def _list_model_rounds(
@@ -129,7 +135,7 @@ def check_rounded_parent(
                 for values, expected in zip(*(item.iterate_blocks() for item in elements), strict=True)
             )
         if is_equal:
-            raise InvalidInputError(f"the adapter equals its parent in {dtype}, {_UNTRAINED_ADVICE}")
+            raise _create_untrained_error(spec, f"its parent in {dtype}")
 
 
 async def read_parent_payload(session: Session, round_state: RoundState, update: NewUpdate) -> "PayloadBytes":
@@ -154,14 +160,10 @@ async def check_trained(session: Session, head: Head, update: NewUpdate) -> None
     read_parent = partial(read_parent_payload, session, head.state.round, update)
     fingerprints = await asyncio.to_thread(convert_fingerprints, session.genesis, spec, update, "float32")
     if parent.fingerprint in fingerprints:
-        raise InvalidInputError(
-            f"the adapter equals its parent, model {parent.round_number}, {_UNTRAINED_ADVICE}"
-        )
+        raise _create_untrained_error(spec, f"its parent, model {parent.round_number}")
     if not get_model_format(spec).is_payload_saved:
         if await asyncio.to_thread(is_saved_parent, spec, update.payload, await read_parent()):
-            raise InvalidInputError(
-                f"the update equals its saved parent, model {parent.round_number}, so it is untrained"
-            )
+            raise _create_untrained_error(spec, f"its saved parent, model {parent.round_number}")
     elif dtypes := await asyncio.to_thread(list_16_bit_dtypes, spec, update.payload):
         await asyncio.to_thread(check_rounded_parent, spec, update.payload, await read_parent(), dtypes)
 

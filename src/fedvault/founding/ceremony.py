@@ -156,6 +156,13 @@ def assemble_draft(
         settings, {item.name: item.region for item in candidates if item.aggregator}
     )
     compute_threshold = compute_min_threshold if members_aggregate else compute_majority
+    minimum = compute_min_threshold(len(aggregators))
+    if members_aggregate and not aggregation.aggregators and (aggregation.threshold or minimum) < minimum:
+        raise InvalidInputError(
+            f"aggregation.threshold is {aggregation.threshold}, expected {minimum} to {len(aggregators)}: "
+            "since release 0.4, rounds are masked and all members aggregate by default. Remove the "
+            'threshold, list aggregation.aggregators, or set aggregation.privacy = "plaintext"'
+        )
     if members_aggregate and (others := [item.name for item in candidates if item.name not in aggregators]):
         if aggregation.aggregators:
             raise InvalidInputError(

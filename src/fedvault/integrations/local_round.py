@@ -6,8 +6,10 @@ import msgspec
 import torch
 
 from fedvault.adapters.base_weights import STATISTICS_ADVICE
+from fedvault.adapters.config import describe_trainable_load
 from fedvault.adapters.payload import Array, get_dtype
 from fedvault.errors import InvalidInputError
+from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.spec import Dtype
 from fedvault.integrations.optimizers import (
     CHANGE_ADVICE,
@@ -61,9 +63,13 @@ class LocalRound:
                 "only the base model, and use no modules_to_save with it"
             )
         if not any(parameter.requires_grad for parameter in self._parameters):
+            if get_model_format(weights.spec).kind != "peft":
+                raise InvalidInputError(
+                    "every parameter has requires_grad=False. Call model.requires_grad_()"
+                )
             raise InvalidInputError(
                 "every tensor of the adapter has requires_grad=False. Load it with "
-                "PeftModel.from_pretrained(base_model, directory, is_trainable=True)"
+                + describe_trainable_load(weights.spec)
             )
         if get_optimized_tensors(optimizer.wrapper).isdisjoint(self._parameters):
             raise InvalidInputError(

@@ -139,6 +139,7 @@ def test_each_aggregator_machine_is_a_process_with_the_aggregator_key(tmp_path):
         ("[rounds]\nmin_updates = 5\n" + MEMBERS, ["rounds.min_updates", "1 to 4"]),
         ('[aggregation]\nrule = "median"\n' + MEMBERS, ["aggregation.rule", "clipped_mean, mean"]),
         ("[aggregation]\nthreshold = 1\n" + MEMBERS, ["aggregation.threshold", "3 to 4"]),
+        ("[aggregation]\nthreshold = 2\n" + MEMBERS, ["all members aggregate by default", '"plaintext"']),
         ('[aggregation]\naggregators = ["nord"]\n' + MEMBERS, ["aggregation.aggregators", "nord"]),
         (
             '[aggregation]\naggregators = "all"\n' + MEMBERS,
