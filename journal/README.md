@@ -98,6 +98,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2440 A failed challenge moves a shard](2440-a-failed-challenge-moves-a-shard.md) | Only an outage loses a node, which returns without a wait. A quorum's failed challenges move one shard. | Holds |
 | [2424 The origin of a saved whole model](2424-the-origin-of-a-saved-whole-model.md) | A new task's spec names the model whose files it starts from, so revocations reach it. | Holds |
 | [2480 The store's forecast](2480-the-stores-forecast.md) | The growth comes from the ledger, and the room from the nodes' claims, within the caps and limited against f liars. | Holds |
+| [2490 Transformers decides what a checkpoint means](2490-transformers-decides-what-a-checkpoint-means.md) | Renamed tensors, ties and differing configs are resolved by the installed library, or refused. | Holds |
 
 ## Ledger
 

@@ -2,11 +2,16 @@
 
 import pytest
 
+pytest.importorskip("flwr")
 pytest.importorskip("peft")
 
+import transformers
 
 from benchmarks.masked_learning import compute_reference_losses, run_masked_rounds
 from benchmarks.topic_classification import TEXT_DIRECTORY, Scenario
+from fedvault import InvalidInputError
+from fedvault.adapters.reader import create_spec
+from fedvault.integrations.flower import resolve_tensor_names
 from tests.integrations.trainers import create_compiled_trainer, save_compiled_checkpoint
 from tests.known_issues.support import KnownIssueError, known_issue
 
@@ -32,3 +37,19 @@ def test_short_masked_run_with_a_dominant_member_reaches_the_loss_of_fedavg(tmp_
     if losses[-1] > 1.002 * expected:
         assert min(item.inputs[0].clip_factor for item in manifests) < 1
         raise KnownIssueError("the largest member is clipped during the warm-up")
+
+
+@known_issue
+@pytest.mark.parametrize("architecture", ["marian", "mixtral"])
+def test_flower_accepts_a_checkpoint_with_computed_or_fused_tensors(tmp_path, architecture):
+    sizes = {"hidden_size": 32, "num_hidden_layers": 1, "vocab_size": 96, "pad_token_id": 0}
+    sizes |= {"intermediate_size": 8} if architecture == "mixtral" else {"decoder_start_token_id": 1}
+    model = transformers.AutoModel.from_config(transformers.AutoConfig.for_model(architecture, **sizes))
+    if architecture == "marian":
+        model = transformers.MarianMTModel(model.config)
+    model.save_pretrained(tmp_path)
+    try:
+        resolve_tensor_names(list(model.state_dict()), create_spec(tmp_path)[0])
+    except InvalidInputError as error:
+        assert "safetensors.torch.save_model" in str(error)
+        raise KnownIssueError("the checkpoint has no array for a name of the state dict") from error

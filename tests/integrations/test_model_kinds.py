@@ -82,7 +82,9 @@ class Task:
             for name, values in update.items():
                 # A statistic's scale multiplies its rounding error.
                 tolerance = 1e-2 if ".running_" in name else 1e-4
-                np.testing.assert_allclose(model.tensors[name], values, 1e-4, tolerance, err_msg=name)
+                np.testing.assert_allclose(
+                    model.checkpoint_tensors[name], values, 1e-4, tolerance, err_msg=name
+                )
         return model
 
 
@@ -271,17 +273,50 @@ def test_flower_ties_the_head_to_a_vocabulary_that_is_smaller_than_the_positions
     Task(cluster, tmp_path / "model-0").run_rounds(partial(run_flower, client), monkeypatch, 1)
 
 
-def test_flower_trains_a_model_with_renamed_tensors_from_its_state_dict(cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_checkpoint", [True, False])
+def test_flower_trains_a_model_with_renamed_tensors(cluster, tmp_path, monkeypatch, caplog, is_checkpoint):
     sizes = {"hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 1, "num_attention_heads": 4}
-    model = transformers.ViTForImageClassification(
-        transformers.ViTConfig(image_size=16, patch_size=8, **sizes)
-    )
-    model.save_pretrained(tmp_path / "checkpoint")
-    safetensors.torch.save_model(model, tmp_path / "model-0.safetensors")
+    config = transformers.ViTConfig(image_size=16, patch_size=8, **sizes)
+    model, loaded = (transformers.ViTForImageClassification(config) for _ in range(2))
+    if is_checkpoint:
+        model.save_pretrained(path := tmp_path / "model-0")
+    else:
+        safetensors.torch.save_model(model, path := tmp_path / "model-0.safetensors")
     train = partial(run_flower, StateDictClient(model, IMAGES))
-    with pytest.raises(InvalidInputError, match="create the task from the file of safetensors"):
-        train(home=cluster.get_home(MEMBER), task=Task(cluster, tmp_path / "checkpoint").name)
-    Task(cluster, tmp_path / "model-0.safetensors").run_rounds(train, monkeypatch, 1)
+    Task(cluster, path).run_rounds(train, monkeypatch).load_into(loaded)
+    torch.testing.assert_close(loaded.state_dict(), model.state_dict(), rtol=1e-4, atol=1e-4)
+    assert "load_state_dict would skip" not in caplog.text
+
+
+def test_tensors_of_a_model_warn_if_transformers_renames_them(cluster, tmp_path, caplog):
+    sizes = {"hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 1, "num_attention_heads": 4}
+    transformers.GPTNeoXForCausalLM(transformers.GPTNeoXConfig(vocab_size=96, **sizes)).save_pretrained(
+        tmp_path
+    )
+    model = Task(cluster, tmp_path).client.wait_for_model(0, timeout=TIMEOUT)
+    assert "embed_out.weight" in model.tensors and "such as embed_out.weight" in caplog.text
+    module = transformers.GPTNeoXForCausalLM(transformers.GPTNeoXConfig(vocab_size=97, **sizes))
+    expected = {name: values.clone() for name, values in module.state_dict().items()}
+    with pytest.raises(InvalidInputError, match="has shape"):
+        model.load_into(module)
+    torch.testing.assert_close(module.state_dict(), expected, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("method", ["prompt_tuning", "prefix_tuning"])
+def test_refusal_of_a_frozen_prompt_advises_a_load_that_trains(cluster, tmp_path, monkeypatch, method):
+    create_llama().save_pretrained(tmp_path / "base")
+    load_base = partial(transformers.AutoModelForCausalLM.from_pretrained, tmp_path / "base")
+    config = PEFT_CONFIGS[method](task_type="CAUSAL_LM")
+    peft.get_peft_model(load_base(), config).save_pretrained(tmp_path / "model-0")
+    task = Task(cluster, tmp_path / "model-0", "plaintext")
+    model = peft.PeftModel.from_pretrained(load_base(), tmp_path / "model-0")
+    with pytest.raises(
+        InvalidInputError, match=r"directory\), then call model.prompt_encoder.requires_grad_"
+    ):
+        run_trainer(model, tmp_path, home=task.home, task=task.name, timeout=TIMEOUT)
+    model.prompt_encoder.requires_grad_()
+    model.active_peft_config.inference_mode = False
+    task.run_rounds(partial(run_trainer, model, tmp_path), monkeypatch, 1)
 
 
 def test_module_may_have_tensors_that_save_pretrained_leaves_out(tmp_path):

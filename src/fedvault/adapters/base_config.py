@@ -78,22 +78,26 @@ def describe_file_differences(actual: BaseConfig, expected: BaseConfig) -> str:
 def describe_checkpoint_differences(actual: BaseConfig, expected: BaseConfig) -> str:
     """Like `describe_file_differences`, for the config.json of an update and that of model 0.
 
-    Another version of Transformers writes more or fewer of the fields that have their default, so only the
-    same version must write all of them. Version 5 has moved `rope_theta` into `rope_parameters`.
+    Versions of Transformers write different defaults and rename fields. Only the library can tell whether
+    such files load alike, so it is imported if they differ, and without it every difference counts.
     """
+    differences = describe_file_differences(actual, expected)
+    # Each direction leaves out the fields that only one side's part of a composite config has.
+    if not differences and not describe_file_differences(expected, actual):
+        return ""
+    try:
+        from transformers import CONFIG_MAPPING
 
-    def add_rope_theta(config: BaseConfig) -> BaseConfig:
-        rope = config.get("rope_parameters")
-        return config | (
-            {"rope_theta": rope["rope_theta"]} if isinstance(rope, dict) and "rope_theta" in rope else {}
+        config = load_config(CONFIG_MAPPING[actual["model_type"]], actual)
+        if config.model_type == expected.get("model_type"):
+            return "; ".join(list_loaded_differences(config, expected))
+    except Exception as error:
+        # A config class can raise anything for a value that it rejects.
+        return (
+            f"{differences or 'a nested config has additional fields'}. If both configs load alike, install "
+            f"a version of Transformers that can check it ({error!r:.200})"
         )
-
-    actual, expected = add_rope_theta(actual), add_rope_theta(expected)
-    is_same_version = actual.get("transformers_version") == expected.get("transformers_version", "")
-    names = expected.keys() if is_same_version else expected.keys() & actual.keys()
-    return describe_file_differences(
-        {name: actual.get(name) for name in names}, {name: expected[name] for name in names}
-    )
+    return differences
 
 
 def check_label_order(actual: object, expected: object) -> None:
@@ -115,6 +119,13 @@ def _find_part(fields: BaseConfig, model_type: str) -> BaseConfig | None:
     return next(filter(None, (_find_part(part, model_type) for part in parts)), None)
 
 
+def load_config(config_class: Any, fields: Mapping[str, Any]) -> Any:
+    """Only the loaders of files decode every value, such as an infinite one."""
+    with tempfile.TemporaryDirectory() as directory:
+        (path := Path(directory, _CONFIG_FILE)).write_text(json.dumps(fields))
+        return config_class.from_json_file(path)
+
+
 def list_loaded_differences(config: Any, expected: BaseConfig) -> list[str]:
     """Describe each field in which a PreTrainedConfig differs from a load of `expected`.
 
@@ -122,10 +133,7 @@ def list_loaded_differences(config: Any, expected: BaseConfig) -> list[str]:
     """
     if (part := _find_part(expected, config.model_type)) is None:
         return [f"model_type is {config.model_type!r}, expected {expected['model_type']!r}"]
-    # Only the loaders of files decode every value, such as an infinite one.
-    with tempfile.TemporaryDirectory() as directory:
-        (path := Path(directory, _CONFIG_FILE)).write_text(json.dumps(part))
-        loaded = type(config).from_json_file(path)
+    loaded = load_config(type(config), part)
     actual_fields, expected_fields = (
         json.loads(json.dumps(item.to_dict(), default=str)) for item in (config, loaded)
     )

@@ -22,7 +22,7 @@ from fedvault.formats.model_formats import (
     ModelFormat,
     ModelKind,
 )
-from fedvault.formats.spec import SAFETENSORS_DTYPES, AdapterSpec, Dtype
+from fedvault.formats.spec import SAFETENSORS_DTYPES, Dtype
 
 # The least scale of a variance that has seen no data. Its mean has the square root (journal/2421).
 FRESH_VARIANCE_EXPONENT = 10
@@ -108,16 +108,6 @@ def map_statistic_names(names: Collection[str]) -> dict[str, str]:
         (re.fullmatch(pattern, name), mean) for name in names for pattern, mean in _STATISTIC_NAMES.items()
     )
     return {match[0]: match.expand(mean) for match, mean in matches if match and match.expand(mean) in names}
-
-
-def guess_tied_name(name: str, spec: AdapterSpec) -> str | None:
-    """Return the tensor of `spec` that `name` usually shares: save_pretrained records no tied name."""
-    if name.endswith(".decoder.bias"):
-        return next((item.name for item in spec.tensors if item.name == name.replace(".decoder.", ".")), None)
-    embeddings = [item for item in spec.tensors if len(item.shape) == 2 and _EMBEDDING_NAME.search(item.name)]
-    is_tied = embeddings and (_HEAD_NAME.search(name) or _EMBEDDING_NAME.search(name))
-    # A table of positions can have more rows than a small vocabulary.
-    return max(embeddings, key=lambda item: ("pos" not in item.name, item.shape)).name if is_tied else None
 
 
 def _find_magnitude(source: TensorSource) -> float:

@@ -1,7 +1,7 @@
 """Comparison of the names, shapes and dtypes of a member's tensors with the spec's."""
 
 import logging
-import math
+import re
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.model_formats import FILE_DTYPES, ModelKind, get_model_format
 from fedvault.formats.spec import SAFETENSORS_DTYPES, AdapterSpec
 
+_COUNTER_NAME = re.compile(r"(^|[._])(num_batches_tracked|steps?)$")
 _DOUBLED_PREFIX = "base_model.model.base_model.model."
 _GATHER_HINT = "With DeepSpeed ZeRO-3 or FSDP, gather the parameters before saving"
 _TIE_HINT = "Model 0 ties them, so tie the weights before training"
@@ -47,7 +48,7 @@ def check_not_empty(sources: Sources) -> None:
 
 
 def remove_constants(sources: Sources, spec: AdapterSpec) -> dict[str, TensorSource]:
-    """Warn about a changed or additional one, unless it is a counter, such as num_batches_tracked."""
+    """Warn about a changed or additional one, unless its name is that of a step counter."""
     model_format = get_model_format(spec)
     constants, expected_names = model_format.map_constants(), {tensor.name for tensor in spec.tensors}
     removed = {
@@ -62,10 +63,7 @@ def remove_constants(sources: Sources, spec: AdapterSpec) -> dict[str, TensorSou
             removed[name], wrap_tensors({name: decompress_constant(constants[name])})[name]
         )
 
-    counters = {
-        name for name, item in removed.items() if math.prod(item.shape) <= 1 and item.dtype.kind in "iu"
-    }
-    changed_names = [name for name in removed if name not in counters and not is_unchanged(name)]
+    changed_names = [name for name in removed if not _COUNTER_NAME.search(name) and not is_unchanged(name)]
     if changed_names:
         _logger.warning(
             "ignoring the change of %s: every model keeps the values of model 0 in these",

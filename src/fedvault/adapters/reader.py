@@ -30,6 +30,7 @@ from fedvault.adapters.config import check_config, check_initial_config, check_i
 from fedvault.adapters.directory import CONFIG_FILE, WEIGHTS_FILE, find_adapter_directory, is_adapter_path
 from fedvault.adapters.exports import FINGERPRINT_KEY
 from fedvault.adapters.format_inference import infer_model_format
+from fedvault.adapters.loaded_names import restore_checkpoint_names
 from fedvault.adapters.messages import prefix_errors
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.payload_reader import PayloadReader
@@ -71,7 +72,10 @@ def _check_values(reader: PayloadReader) -> None:
 
 def _open_sources(sources: Mapping[str, TensorSource], spec: AdapterSpec, skip_checks: bool) -> PayloadReader:
     model_format = get_model_format(spec)
-    sources = matching.remove_constants(matching.normalize_sources(sources, model_format.kind), spec)
+    sources = matching.normalize_sources(sources, model_format.kind)
+    if model_format.kind == "transformers":
+        sources = restore_checkpoint_names(sources, spec)
+    sources = matching.remove_constants(sources, spec)
     matching.check_floating_point(sources)
     sources, exponents = matching.remove_tied_copies(sources, spec), model_format.scale_exponents
     if not skip_checks:

@@ -7,6 +7,7 @@ import torch
 
 from fedvault.adapters.base_config import check_label_order, list_loaded_differences
 from fedvault.adapters.checkpoints import MODEL_CONFIG_FILE
+from fedvault.adapters.loaded_names import restore_checkpoint_names
 from fedvault.adapters.names import normalize_state_names
 from fedvault.adapters.payload import Array
 from fedvault.errors import InvalidInputError
@@ -45,6 +46,9 @@ def export_state(model: Any, spec: AdapterSpec) -> dict[str, Any]:
         state.pop(name, None)
     if not inner or names <= state.keys():
         return state
+    # The model reverts only the conversions of its own load, which may have been from another checkpoint.
+    if names <= (renamed := restore_checkpoint_names(state, spec)).keys():
+        return dict(renamed)
     from transformers.core_model_loading import revert_weight_conversion
 
     return dict(revert_weight_conversion(inner, state))

@@ -14,12 +14,13 @@ from fedvault.formats import audits, statements
 from fedvault.formats.blobs import PayloadShape
 from fedvault.formats.encoding import Buffer
 from fedvault.formats.masking import Masking
+from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.plans import Plan
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.state import RoundState
 from fedvault.ledger.ancestry import Ancestry, RevokedInput
-from fedvault.runtime.arguments import check_arguments
+from fedvault.runtime.arguments import TorchModule, check_arguments
 from fedvault.runtime.files import export_files, write_file
 from fedvault.runtime.spools import MemorySpool, Spool, open_spool
 from fedvault.runtime.text import join_names
@@ -405,9 +406,34 @@ class Model:
     blob_size: int | PayloadShape | None = field(default=None, repr=False)
 
     @cached_property
-    def tensors(self) -> "dict[str, Array]":
-        """The model's state dict. The averaged tensors are float32."""
+    def checkpoint_tensors(self) -> "dict[str, Array]":
+        """The tensors under the names of the saved model. The averaged ones are float32."""
         return _decode_payload(self.spec, self.payload, "float32")
+
+    @cached_property
+    def tensors(self) -> "dict[str, Array]":
+        """`checkpoint_tensors`, with a warning if they are not the loaded model's state dict."""
+        from fedvault.adapters.loaded_names import warn_of_renamed_tensors
+
+        warn_of_renamed_tensors(self.spec)
+        return self.checkpoint_tensors
+
+    @check_arguments
+    def load_into(self, module: TorchModule) -> None:
+        """Copy a whole model into a torch module in place, under the names that the module has.
+
+        Raises InvalidInputError, and copies nothing, if the module's config or tensors do not meet the spec.
+        """
+        from fedvault.adapters import whole_models
+        from fedvault.adapters.reader import open_payload
+
+        if get_model_format(self.spec).kind == "peft":
+            raise InvalidInputError(
+                "the task trains an adapter, expected a whole model. Use set_peft_model_state_dict"
+            )
+        open_payload(module, self.spec)
+        whole_models.check_loadable(module, self.spec)
+        whole_models.load_state(module, self.spec, self.checkpoint_tensors)
 
     @property
     def rolled_back_index(self) -> int | Unknown | None:

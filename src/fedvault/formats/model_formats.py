@@ -8,6 +8,7 @@ import json
 import math
 from collections.abc import Iterator, Mapping
 from functools import lru_cache
+from itertools import product
 from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
@@ -41,11 +42,12 @@ FILE_DTYPES = {
 _CODE_FIELDS = frozenset(
     {
         *("auto_map", "custom_pipelines", "custom_generate", "trust_remote_code", "quantization_config"),
-        *("transformers_weights", "configuration_files"),
+        *("transformers_weights", "configuration_files", "checkpoint_path"),
     }
 )
 # PEFT opens the paths in these fields at each load. Each has the value that opens nothing.
 _PEFT_PATH_FIELDS = {"prompt_tuning_init_state_dict_path": None, "adapters": None, "shadow_model": "mirror"}
+_PROMPT_HINT = ". It only initializes the tensors, so remove it and set 'prompt_tuning_init' to \"RANDOM\""
 _BUILTIN_IMPLEMENTATIONS = (None, "eager", "sdpa", "flex_attention", "grouped_mm", "batched_mm")
 
 
@@ -115,10 +117,23 @@ def _check_peft_paths(config: Mapping[str, Any]) -> None:
     harmless_values = _PEFT_PATH_FIELDS | {"tokenizer_name_or_path": config.get("base_model_name_or_path")}
     for name, expected in harmless_values.items():
         if (value := config.get(name)) and value != expected:
+            is_prompt = name in ("prompt_tuning_init_state_dict_path", "tokenizer_name_or_path")
             raise InvalidInputError(
                 f"field {name!r} is {json.dumps(value):.200}, expected {json.dumps(expected):.200}: every "
-                "member's loader would open that path. If the path only initializes the tensors, remove it "
-                "and set 'prompt_tuning_init' to \"RANDOM\""
+                f"member's loader would open that path{_PROMPT_HINT if is_prompt else ''}"
+            )
+
+
+def _check_backbone_names(config: Mapping[str, Any]) -> None:
+    """Transformers reads a `backbone` from the hub, and timm any name with a prefix such as `hf-hub:`."""
+    parts = (config, *(value for _, value in _iterate_fields(config) if isinstance(value, dict)))
+    for part, name in product(parts, ("backbone", "architecture")):
+        value, is_replaced = part.get(name), name == "backbone" and part.get("backbone_config")
+        is_used = not is_replaced or part.get("model_type") == "timm_backbone"
+        if is_used and isinstance(value, str) and ("/" in value or ":" in value):
+            raise InvalidInputError(
+                f"field {name!r} is {json.dumps(value):.200}, expected the name of an architecture: every "
+                "member's loader would open that path. Put that model's config into backbone_config"
             )
 
 
@@ -126,6 +141,7 @@ def check_no_code(config: Mapping[str, Any]) -> None:
     """Raise InvalidInputError if `config` would make its loader run code or open a file of its choice."""
     if "peft_type" in config:
         _check_peft_paths(config)
+    _check_backbone_names(config)
     for name, value in _iterate_fields(config):
         is_kernel = "_implementation" in name and not name.endswith(("_autoset", "cache_implementation"))
         if (name in _CODE_FIELDS and value) or (is_kernel and value not in _BUILTIN_IMPLEMENTATIONS):

@@ -11,7 +11,7 @@ from importlib.util import find_spec
 from pathlib import Path
 from typing import Any
 
-from fedvault.adapters.format_inference import guess_tied_name
+from fedvault.adapters.loaded_names import find_loaded_names
 from fedvault.adapters.names import normalize_name, normalize_names, normalize_state_names
 from fedvault.client.results import Model
 from fedvault.errors import InvalidInputError
@@ -30,9 +30,9 @@ if _HAS_TORCH := find_spec("torch") is not None:
     from fedvault.integrations.client_optimizers import observe_optimizers
     from fedvault.integrations.load_observer import LoadObserver
 
-_RENAMING_HINT = (
-    ". If Transformers renames or computes tensors when it loads this model, create the task from the file "
-    "of safetensors.torch.save_model"
+_STATE_DICT_HINT = (
+    ". If model 0 has another class, or lacks tensors that the model ties, computes or fuses, create the "
+    "task from the file of safetensors.torch.save_model"
 )
 
 _logger = logging.getLogger(__name__)
@@ -64,22 +64,22 @@ def _override_values(config: Mapping[str, Any], values: Mapping[str, Any]) -> di
     return {key: values.get(re.sub(r"[-.]", "_", key), value) for key, value in config.items()} | dict(values)
 
 
-def _resolve_tensor_names(tensor_names: Sequence[str], spec: AdapterSpec) -> dict[str, str]:
+def resolve_tensor_names(tensor_names: Sequence[str], spec: AdapterSpec) -> dict[str, str]:
     """Return the name in `Model.tensors` of each of the client's `tensor_names`."""
     model_format = get_model_format(spec)
     is_adapter = model_format.kind == "peft"
     keys = normalize_names(tensor_names) if is_adapter else normalize_state_names(tensor_names)
     required, optional = {tensor.name for tensor in spec.tensors}, model_format.map_constants().keys()
-    names = {}
-    for name, key in keys.items():
-        if name in model_format.aliases:
-            names[key] = model_format.aliases[name].target
-        else:
-            is_known = is_adapter or name in required or name in optional
-            names[key] = name if is_known else guess_tied_name(name, spec) or name
+    names = {key: name for name, key in keys.items()}
+    if not required <= keys.keys() <= required | optional | model_format.aliases.keys():
+        loaded = find_loaded_names(spec)
+        stored_names = loaded.tied | ({} if required <= keys.keys() else loaded.stored)
+        names = {key: stored_names.get(name, name) for key, name in names.items()}
+    targets = {name: alias.target for name, alias in model_format.aliases.items()}
+    names = {key: targets.get(name, name) for key, name in names.items()}
     if different_names := (set(names.values()) - optional) ^ required:
         source = "get_peft_model_state_dict(model)" if is_adapter else "model.state_dict()"
-        hint = _RENAMING_HINT if model_format.kind == "transformers" else ""
+        hint = "" if is_adapter else _STATE_DICT_HINT
         raise InvalidInputError(
             f"tensor_names differs from the spec's {len(spec.tensors)} tensors in {min(different_names)}; "
             f"expected list({source}){hint}"
@@ -110,7 +110,7 @@ class _FlowerMember:
         allow_unchecked_model: bool,
     ) -> None:
         self._node, self._participant = node, participant
-        self._tensor_names = _resolve_tensor_names(tensor_names, participant.spec)
+        self._tensor_names = resolve_tensor_names(tensor_names, participant.spec)
         self._is_adapter = get_model_format(participant.spec).kind == "peft"
         self._base_model_directory = base_model_directory
         self._allow_unchecked_model = allow_unchecked_model
@@ -123,9 +123,11 @@ class _FlowerMember:
         """A report is permanent. If no PeftModel ran, it waits for a training call that passes its checks."""
         if names and self._evaluated_round != model.round_number:
             config = {**model.plan.hyperparameters, "server-round": model.round_number}
-            observer = self._create_observer(model.tensors)
+            observer = self._create_observer(model.checkpoint_tensors)
             with observer.observe_evaluation() if observer else nullcontext():
-                results, example_count = self._node.evaluate(self._order_tensors(model.tensors), config)
+                results, example_count = self._node.evaluate(
+                    self._order_tensors(model.checkpoint_tensors), config
+                )
             is_checked = bool(observer and observer.check_evaluation())
             self._pending_report = model.round_number, select_metrics(results, names), example_count
             self._evaluated_round = model.round_number

@@ -163,7 +163,7 @@ class Participant:
             )
         start_time = time.monotonic()
         update = convert_update(tensors, self.spec)
-        for untrained in (self._parent.tensors, self.start_tensors):
+        for untrained in (self._parent.checkpoint_tensors, self.start_tensors):
             check_changed(update, untrained)
         submit = partial(self._client.submit_update, update, parent=self._parent, max_round=round_number)
         self._submit_update(round_number, lambda timeout: submit(timeout=timeout), is_early=is_early)
@@ -210,7 +210,7 @@ class Participant:
         So a restart, a missed round or a round without a model needs no state and no special case.
         """
         if model.is_final or not model.plan.momentum or model.manifest.parent is None:
-            return model.tensors
+            return model.checkpoint_tensors
         previous = self._parent
         if previous is None or previous.fingerprint != model.manifest.parent:
             try:
@@ -218,12 +218,17 @@ class Participant:
             except FedvaultError as error:
                 # That model may be lost, or date from before the member joined.
                 _logger.warning("round %d starts without momentum: %s", model.next_round, error)
-                return model.tensors
+                return model.checkpoint_tensors
         # Running statistics are estimates, not steps of an optimizer, and a variance must stay nonnegative.
         model_format = get_model_format(model.spec)
         kept_names = {*model_format.map_constants(), *model_format.scale_exponents, *model_format.nonnegative}
-        trained = {name: values for name, values in model.tensors.items() if name not in kept_names}
-        return {**model.tensors, **add_momentum(trained, previous.tensors, model.plan.momentum)}
+        trained = {
+            name: values for name, values in model.checkpoint_tensors.items() if name not in kept_names
+        }
+        return {
+            **model.checkpoint_tensors,
+            **add_momentum(trained, previous.checkpoint_tensors, model.plan.momentum),
+        }
 
     def _read_parent_of_model(self, model: Model) -> Model:
         timeout = self._limit_timeout(MOMENTUM_TIMEOUT_SECONDS)

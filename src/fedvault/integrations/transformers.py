@@ -60,7 +60,7 @@ class _Parent:
             model.next_round,
             model.round_number,
             model.fingerprint,
-            model.tensors,
+            model.checkpoint_tensors,
             participant.start_tensors,
             model.plan,
             model.is_final,

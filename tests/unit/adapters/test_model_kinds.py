@@ -167,6 +167,14 @@ def test_changed_flag_and_range_observer_are_ignored_with_a_warning(tmp_path, ca
     assert "is_initialized" in caplog.text and "observer.min_val" in caplog.text
 
 
+def test_changed_integer_scalar_is_ignored_with_a_warning_unless_it_counts_batches(tmp_path, caplog):
+    state = STATE | {"initialized": np.array(0, np.uint8)}
+    spec, payload = create_spec(save_checkpoint(tmp_path / "scalars", state))
+    changes = {"initialized": np.array(1, np.uint8), "norm.num_batches_tracked": np.array(7)}
+    assert build_payload(state | changes, spec) == payload
+    assert "initialized" in caplog.text and "num_batches_tracked" not in caplog.text
+
+
 def test_equal_tensors_that_may_be_copies_stay_separate(tmp_path):
     names = ["online.embed.weight", "target.embed.weight", "layers.0.weight", "layers.1.weight"]
     save_file({name: STATE["embed.weight"].copy() for name in names}, tmp_path / "copies.safetensors")
@@ -270,21 +278,31 @@ def test_damaged_checkpoint_is_refused(tmp_path, spec, damage, message):
         build_payload(tmp_path / "update", spec)
 
 
-def test_config_of_another_library_version_is_accepted(tmp_path, spec):
-    config = CONFIG | {"transformers_version": "9.0", "use_cache": False, "new_default": 1}
+def test_config_may_differ_in_the_fields_that_do_not_change_the_output(tmp_path, spec):
+    config = CONFIG | {"transformers_version": "9.0", "use_cache": False, "new_default": None}
     assert build_payload(save_checkpoint(tmp_path / "update", STATE, config=config), spec) == build_payload(
         STATE, spec
     )
 
 
-@pytest.mark.parametrize("fields", [{}, {"rope_theta": 1e4, "transformers_version": "4.50"}])
-def test_config_that_loads_with_another_rope_theta_is_refused(tmp_path, fields):
-    config = CONFIG | {"rope_parameters": {"rope_theta": 5e5}}
-    spec, payload = create_spec(save_checkpoint(tmp_path / "rope", STATE, config=config))
-    with pytest.raises(InvalidInputError, match=r"rope_theta is .*, expected 500000"):
-        build_payload(save_checkpoint(tmp_path / "update", STATE, config=CONFIG | fields), spec)
-    config = CONFIG | {"rope_theta": 5e5, "transformers_version": "4.50"}
-    assert build_payload(save_checkpoint(tmp_path / "update", STATE, config=config), spec) == payload
+ROPE_CONFIG = CONFIG | {"rope_parameters": {"rope_theta": 5e5}, "decoder": {"model_type": "toy"}}
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"rope_parameters": None}, "rope_parameters is null"),
+        ({"rope_parameters": None, "rope_theta": 1e4, "transformers_version": "4.50"}, "rope_theta is 10000"),
+        ({"rope_parameters": None, "transformers_version": "4.50"}, "rope_parameters is null"),
+        ({"rope_scaling": {"factor": 2}}, "rope_scaling is {"),
+        ({"decoder": {"model_type": "toy", "rope_theta": 1e4}}, "nested config has additional fields"),
+    ],
+)
+def test_config_difference_that_transformers_cannot_check_is_refused(tmp_path, fields, message):
+    spec, _ = create_spec(save_checkpoint(tmp_path / "rope", STATE, config=ROPE_CONFIG))
+    config = {name: value for name, value in (ROPE_CONFIG | fields).items() if value}
+    with pytest.raises(InvalidInputError, match=f"{message}.*install a version of Transformers"):
+        build_payload(save_checkpoint(tmp_path / "update", STATE, config=config), spec)
 
 
 def test_paths_of_a_composite_models_parts_are_not_pinned(tmp_path):
@@ -304,6 +322,7 @@ CODE_FIELDS = [
     {"auto_map": {"AutoModel": "other/repository--model.Model"}},
     {"text_config": {"_attn_implementation_internal": "other/kernel"}},
     {"transformers_weights": "../other.safetensors"},
+    {"model_args": {"checkpoint_path": "/other/weights.pt"}},
 ]
 
 
@@ -311,6 +330,25 @@ CODE_FIELDS = [
 def test_config_that_selects_code_is_refused(tmp_path, fields):
     with pytest.raises(InvalidInputError, match=r"config\.json: field .* selects code"):
         create_spec(save_checkpoint(tmp_path / "model-0", STATE, config=CONFIG | fields))
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_refused"),
+    [
+        ({"backbone": "other/repository", "backbone_config": None}, True),
+        ({"backbone_config": {"model_type": "timm_backbone", "backbone": "local-dir:/other"}}, True),
+        ({"vision_config": {"architecture": "hf-hub:other/repository"}}, True),
+        ({"backbone": "other/repository", "backbone_config": {"model_type": "resnet"}}, False),
+        ({"backbone": "resnet50", "vision_config": {"architecture": "resnet18.a1_in1k"}}, False),
+    ],
+)
+def test_config_may_name_a_backbone_but_not_its_location(tmp_path, fields, is_refused):
+    directory = save_checkpoint(tmp_path / "model-0", STATE, config=CONFIG | fields)
+    if is_refused:
+        with pytest.raises(InvalidInputError, match="would open that path"):
+            create_spec(directory)
+    else:
+        assert get_model_format(create_spec(directory)[0]).configs["config.json"] == CONFIG | fields
 
 
 def test_other_side_files_stay_out_of_the_spec(tmp_path, spec):
