@@ -45,7 +45,7 @@ differences below 1.5 s in a burst mean nothing here, and neither does the ratio
 
 [2381](2381-the-certificate-still-follows-the-shards.md) has the decision that followed.
 
-## The large consortium's first masked burst
+## The large consortium's first masked bursts
 
 e428b852 ran on 104 jumbo machines: 40 members with 4 cores, three inspectors with 8, and 60 trainers with 2 cores and 100 Mbit/s, each through two gateways of its region.
 It is one round, the first of its run, with 168M values. The model was checked. I lost the hosts' samples, so there is no table of their activity.
@@ -59,3 +59,23 @@ It is one round, the first of its run, with 168M values. The model was checked. 
 
 The goal is 120 s, and the trainers' links need 81. Release 0.3 took 187 s in plaintext. Clients used 3,081 CPU seconds, nodes 3,328, aggregators 3,963, inspectors 2,497 and validators 295.
 The data disks had 8 GiB, and 23 aggregators filled theirs with input slices, so their reads failed and were repeated. The last inspections waited 30 to 40 s for a core.
+
+00cbde6f then ran on 104 other machines, with enough disk. Its first round took 234 s, and its second **216 s**. Both models were checked. The second round:
+
+| Seconds after the start | 50% | 90% | Last |
+| --- | --- | --- | --- |
+| Saved | 108 | 152 | 180 |
+| Aggregators have read | 172 | 175 | 181 |
+| Attested; certified | 182; 185 | | 183; 186 |
+| Members hold the model | 211 | 214 | 216 |
+
+| Hosts | Transferring | Computing | Waiting |
+| --- | --- | --- | --- |
+| Members with servers, at a mean of 832 Mbit/s | 88% | 3% | 9%; disks 6% busy |
+| Trainers | 23% over 100 Mbit/s, and 30% below that while they send or read | 5% | 36% for the round's end, 3% for inspectors |
+
+**The last were last because of the inspectors.** The last trainer had stored its shards after 63 s, and waited 117 s for approvals. The inspectors used 3,921 CPU seconds, and the busiest 1,387 on its 8 cores.
+Their queue makes every approval late, so clients ask the standby too: in the first run, the three expanded 246 updates where 200 suffice. These machines were also slower than the first ones.
+Next come the servers' links: aggregators received 317 GB where three readers need 202, and nodes sent 456 GB. The 336 MB delta then takes a trainer 27 s.
+
+So 120 s needs all of these: inspectors that expand pair masks before the round or use several machines, no standby for a mere queue, no fourth reader in a long burst, and an 8-bit delta or a download that overlaps.

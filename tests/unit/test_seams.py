@@ -17,6 +17,8 @@ ALLOWED_READS = {
         *("_contexts", "_ffi", "_lib", "_load_certificate", "_load_private_key"),
         *("_handshaking", "_tls"),
     },
+    # It also runs with release 0.3, which has no public list of the processes.
+    "benchmarks/fixed_costs.py": {"_list_processes"},
     # No call sends half a frame.
     "tests/unit/network/test_lying_sessions.py": {"_queue"},
     # The others set up no fault.

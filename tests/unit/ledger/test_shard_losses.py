@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from fedvault.errors import IntegrityError
 from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.blocks import list_committed_blocks
+from tests.support.governance import create_tick
 from tests.support.ledger_scenario import Scenario
 from tests.support.repair import (
     create_shard_loss_record,
@@ -14,7 +15,6 @@ from tests.support.repair import (
     get_entry,
 )
 from tests.support.storage_node import create_node
-from tests.unit.ledger.test_expiring_votes import create_tick
 
 SENDER = "member-01"
 
