@@ -13,7 +13,7 @@ never declared. A node that kept its models and discarded its updates' chunks wa
 ## The rule of ledger version 4
 
 - The validators declare a node lost that has failed their probes for `lost_after_seconds` (L). A node that lacks a shard and cannot write
-  fails them, and reports itself. No other member can cause that.
+  fails them, and reports itself. No other member can cause that, since the [corrections](#corrections).
 - If a quorum's challenges of one shard fail for L, a `shard_loss` record gives that shard to a node that the ledger selects.
 - A lost node returns when a quorum's probes pass. If it lacks shards that can move, it first waits for the moves, for at most L.
 
@@ -69,6 +69,21 @@ These figures are calculated. Nothing was run with 40 members.
   keeps getting new ones. It is one of the tolerated holders, and could already avoid a declaration by keeping its models.
 - A node with a new disk restores 1.13 TB over its own link, in at least 2.5 hours. It used to declare itself. Its owner still can.
 - One member's ledger growth is 116 MB on the first day and 60 MB later, instead of 88 and 53. No wait spreads the first 16 returns, and a `shard_loss` has a quorum's signatures.
+
+## Corrections
+
+[2461](2461-a-second-reading-of-moved-shards.md) disproved five claims of the first version. The rule now differs as follows.
+
+| Claim | Fault | Change |
+| --- | --- | --- |
+| The wait for moves keeps promise 5 | A node with an empty disk waited although no blob fitted without it | A waiting node probes the active nodes, and returns if no blob fits on those that accept shards |
+| A chunk goes only to a reader | It skipped the read barrier and the pacing | It passes the checks of a read, and waits up to 2 s for the audit budget |
+| No other member can make a node fail its probes | A `shard_loss` gave a full node a missing shard | Only a missing shard of generation 0 counts, among the node's last 256 missing ones |
+| False reports displace no others | Four without a quorum kept every slot for collecting votes | A collection times out after 2 L + 20 s, which also frees the reporter's quota |
+| A shard moves after L | A drain reset its timer | A drain or loss pauses it |
+
+Two costs remain. Each four reports without a quorum delay a move by about 2 L. A node that cannot write and lacks only moved shards
+stays active: challenges move those of models and inputs, and one of an unused update waits until the node can write.
 
 ## Removed code
 

@@ -79,8 +79,8 @@ async def probe_node(
     await send_challenge(pool, consortium_id, node, request)
 
 
-async def find_returning_nodes(pool: ConnectionPool, config: Config) -> list[StorageNode]:
-    """Return the lost nodes that are about to reinstate themselves, and will then take an update's shard."""
+async def find_accepting_nodes(pool: ConnectionPool, nodes: list[StorageNode]) -> list[StorageNode]:
+    """Return those of `nodes` whose status shows that they can store an update's shard."""
 
     async def accepts_shards(node: StorageNode) -> bool:
         with suppress(FedvaultError):
@@ -92,8 +92,14 @@ async def find_returning_nodes(pool: ConnectionPool, config: Config) -> list[Sto
             return status.state == "ready" and not refuses
         return False
 
-    nodes = [node for node in config.nodes.values() if node.is_temporarily_lost]
     return list(compress(nodes, await gather_all(map(accepts_shards, nodes))))
+
+
+async def find_returning_nodes(pool: ConnectionPool, config: Config) -> list[StorageNode]:
+    """Return the lost nodes that are about to reinstate themselves, and will then take an update's shard."""
+    return await find_accepting_nodes(
+        pool, [node for node in config.nodes.values() if node.is_temporarily_lost]
+    )
 
 
 async def find_confirming_holders(

@@ -8,6 +8,7 @@ import pytest
 
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.storage_requests import ChallengeShard
 from fedvault.services.storage import reads
 from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.freshness import ReplicaFreshness
@@ -87,3 +88,33 @@ def test_without_a_quorum_only_a_certified_update_is_served(tmp_path, monkeypatc
     shard.node.database.delete_assignment(get_position(shard.blob.header))
     with pytest.raises(UnavailableError, match="no quorum confirms"):
         shard.read()
+
+
+def demand_chunk(shard):
+    """Send a challenge for a masked update's chunk as the validator of a member that is not its sender."""
+    shard.node.replica.is_masked_round = lambda task, round_number: True
+    peers = shard.node.genesis.config.identities.values()
+    peer = next(peer for peer in peers if peer.role == "validator" and peer.organization != SENDER)
+    request = ChallengeShard(shard.blob, 0, 0, 1, bytes(32), True)
+    reply = asyncio.run(shard.reads.answer_challenge(peer, request))
+    reply.on_sent()
+    assert reply.body == shard.data[: len(shard.data) // 2]
+
+
+def test_without_a_quorum_a_challenge_gets_only_a_chunk_of_a_certified_update(tmp_path, monkeypatch):
+    monkeypatch.setattr(reads, "STATE_WAIT_SECONDS", 0)
+    monkeypatch.setattr(reads, "authorize_read", mock.AsyncMock())
+    shard = StoredShard(tmp_path, CURRENT_ROUND)
+    shard.reads.freshness.wait_until_recent = mock.AsyncMock(return_value=False)
+    demand_chunk(shard)
+    shard.node.database.delete_assignment(get_position(shard.blob.header))
+    with pytest.raises(UnavailableError, match="no quorum confirms"):
+        demand_chunk(shard)
+
+
+def test_chunk_of_a_challenge_is_paced_as_an_audit(tmp_path, monkeypatch):
+    monkeypatch.setattr(reads, "authorize_read", mock.AsyncMock())
+    shard = StoredShard(tmp_path)
+    shard.node.pacer.wait_for_budget = mock.AsyncMock()
+    demand_chunk(shard)
+    shard.node.pacer.wait_for_budget.assert_awaited_once_with("audit", len(shard.data) // 2, mock.ANY)

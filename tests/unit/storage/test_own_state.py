@@ -3,18 +3,26 @@
 import asyncio
 import dataclasses
 import time
+import types
 from unittest import mock
 
 import pytest
 
 from fedvault.errors import UnavailableError
+from fedvault.network.pool import ConnectionPool
 from fedvault.runtime.tasks import wait_at_most
 from fedvault.services.storage import own_state
 from fedvault.services.storage.assignments import NEVER
 from fedvault.services.storage.server import repeat_step
 from tests.support.blocks import list_committed_blocks
 from tests.support.consortium import Consortium
-from tests.support.repair import create_loss_record, create_own_state_record, create_update_on_nodes
+from tests.support.repair import (
+    create_loss_record,
+    create_own_state_record,
+    create_shard_loss_record,
+    create_update_on_nodes,
+    get_entry,
+)
 from tests.support.storage_node import create_node
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
@@ -31,6 +39,15 @@ class WipedNode:
         self.controller.submit_change = self.submit_change
         self.node.is_inventory_complete.set()
         monkeypatch.setattr(asyncio, "to_thread", mock.AsyncMock())
+        # By node ID: "down" or "full". Every other node is ready.
+        self.faults = {}
+        monkeypatch.setattr(ConnectionPool, "call", self.get_status)
+
+    async def get_status(self, endpoint, *arguments, **options):
+        (node_id,) = (key for key, node in self.ledger.head.config.nodes.items() if node.endpoint == endpoint)
+        if (fault := self.faults.get(node_id)) == "down":
+            raise UnavailableError("the node is down")
+        return types.SimpleNamespace(state="ready", disk_fault=None, gauges={"is_full": fault == "full"})
 
     def commit(self, record):
         self.consortium.commit(self.ledger, record)
@@ -111,3 +128,31 @@ def test_earlier_write_failure_fails_no_probe_once_the_disk_is_writable(wiped, m
     bucket.unlink()
     assert wiped.node.has_unwritable_shards
     assert wiped.run_for_a_day() == [] and not wiped.node.has_unwritable_shards
+
+
+@pytest.mark.parametrize("fault", ["down", "full"])
+@pytest.mark.parametrize(("faulty_node_ids", "expected_minute"), [((1, 6, 7), 0), ((6, 7), 30)])
+def test_lost_node_waits_for_no_move_while_no_blob_fits_without_it(
+    wiped, fault, faulty_node_ids, expected_minute
+):
+    """A blob needs nodes of three members. Nodes 0 and 1 are one member's, and so are 6 and 7."""
+    wiped.declare_lost()
+    wiped.faults = dict.fromkeys(faulty_node_ids, fault)
+    assert wiped.run_for_a_day() == [("active", expected_minute)]
+
+
+def test_shard_that_another_node_has_withheld_fails_no_probe_of_a_full_node(wiped):
+    """Node 0 restores its own shards. Then the validators move a shard until node 0 is its holder."""
+    database = wiped.node.database
+    for position in database.list_damaged(9):
+        asyncio.run(wiped.restore_shard(database.find_assignment(position)))
+    wiped.commit(create_update_on_nodes(wiped.consortium, wiped.ledger.head, "member-03", [2, 4, 6]))
+    while 0 not in (entry := get_entry(wiped.ledger, 1, "member-03")).holders:
+        wiped.commit(create_shard_loss_record(wiped.consortium, wiped.ledger.head, entry, 0))
+    (wiped.node.files.directory / "0").touch()
+    with pytest.raises(UnavailableError):
+        wiped.node.files.check_writes(0)
+    assert database.count_damaged() == 1 and not wiped.node.has_unwritable_shards
+    own = database.find_assignment((1, "member-01"))
+    wiped.node.replica.set_damaged(own.position, own.key, True)
+    assert wiped.node.has_unwritable_shards

@@ -192,3 +192,62 @@ def test_reports_have_a_quota_for_each_reporter_and_only_a_validator_displaces_i
         *(BlobName(number, "member-01") for number in (3, 4, 5, 6)),
     }
     assert check.list_collected_blobs() == [BlobName(number, "member-00") for number in (1, 2, 3, 4)]
+
+
+def create_shard_check(monkeypatch):
+    """Return a consortium, its ledger of 2 rounds, and a check of node 0, which fails every challenge."""
+    consortium = Consortium(6)
+    ledger = consortium.create_ledger()
+    for _ in range(2):
+        head = ledger.head
+        updates = [create_update_on_nodes(consortium, head, name, [0, 2, 4]) for name in head.config.trainers]
+        consortium.commit(ledger, *updates, consortium.create_close(head))
+        consortium.run_round(ledger)
+    monkeypatch.setattr(node_check, "probe_node", mock.AsyncMock(side_effect=UnavailableError("no shard")))
+    monkeypatch.setattr(node_check, "find_confirming_holders", mock.AsyncMock(return_value=[2, 4]))
+    check = node_check.NodeCheck(ledger, None, get_key("member-01", "validator").public_key, 0)
+    return consortium, ledger, check
+
+
+def get_peer(ledger, member, key_name):
+    return ledger.head.config.identities[get_key(member, key_name).public_key]
+
+
+@pytest.mark.parametrize("reporter", ["member-00", "member-02"])
+def test_reports_that_get_no_quorum_only_delay_the_collection_for_another_shard(monkeypatch, reporter):
+    """Four earlier reports never get a quorum, and member-00 repeats them after each check."""
+    _, ledger, check = create_shard_check(monkeypatch)
+    withheld, collected_minutes = BlobName(2, "member-00"), []
+    for minute in range(120):
+        if minute >= 5:
+            check.add_report(get_peer(ledger, reporter, "storage-0"), withheld)
+        for index in range(4):
+            check.add_report(get_peer(ledger, "member-00", "storage-0"), BlobName(1, f"member-0{index}"))
+        asyncio.run(check.check_shards(60))
+        collected_minutes += [minute] * (withheld in check.list_collected_blobs())
+    assert set(range(65, 120)) <= set(collected_minutes)
+
+
+def test_validator_displaces_only_the_reports_that_it_has_stopped_repeating(monkeypatch):
+    _, ledger, check = create_shard_check(monkeypatch)
+    withheld, peer = BlobName(2, "member-00"), get_peer(ledger, "member-02", "validator")
+    for index in range(6):
+        for name in (withheld, BlobName(1, f"member-0{index}")):
+            check.add_report(peer, name)
+        asyncio.run(check.check_shards(360))
+    assert withheld in check.overdue_claims
+
+
+@pytest.mark.parametrize("state", ["draining", "lost"])
+def test_owner_only_pauses_the_timer_of_a_shard(monkeypatch, state):
+    """The node fails for 20 minutes, is out of service for 5, and then fails for the remaining 10."""
+    consortium, ledger, check = create_shard_check(monkeypatch)
+    withheld = BlobName(1, "member-00")
+    for minute in range(90):
+        if new_state := {21: state, 26: "active"}.get(minute):
+            consortium.commit(ledger, create_state_record(consortium, ledger.head, 0, new_state))
+        check.add_report(get_peer(ledger, "member-02", "validator"), withheld)
+        asyncio.run(check.check_shards(60))
+        if withheld in check.overdue_claims:
+            break
+    assert minute == 35

@@ -191,6 +191,11 @@ class AssignmentDatabase(DatabaseFile):
         clause = "is_damaged AND is_damaged = 1 AND (round, member) > (?, ?) ORDER BY round, member LIMIT ?"
         return self._select_assignments(clause, *after, PAGE_SIZE)
 
+    def list_latest_damaged(self) -> list[Assignment]:
+        """Return the last page of the damaged assignments."""
+        clause = "is_damaged AND is_damaged = 1 ORDER BY round DESC, member DESC LIMIT ?"
+        return self._select_assignments(clause, PAGE_SIZE)
+
     def list_round_range(self, first_round: RoundId, end_round: RoundId) -> list[Assignment]:
         return self._select_assignments("round >= ? AND round < ?", first_round, end_round)
 

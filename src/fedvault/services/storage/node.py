@@ -109,8 +109,14 @@ class NodeContext:
 
     @property
     def has_unwritable_shards(self) -> bool:
-        """Whether the node lacks shards and cannot write. It then fails probes, so that they move."""
-        return self.files.has_write_failure and bool(self.database.list_damaged(1))
+        """Whether the node lacks shards and cannot write. It then fails probes, so that they move.
+
+        Only a shard of generation 0 counts, because its receipt proves that this node had it. Another member
+        can cause a `shard_loss`, which assigns a later generation without data.
+        """
+        return self.files.has_write_failure and any(
+            item.key.generation == 0 for item in self.database.list_latest_damaged()
+        )
 
     def has_enough_sources(self, entry: BlobEntry) -> bool:
         """Return False if too many holders are known to be down to rebuild a shard, or to copy one.

@@ -9,11 +9,10 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.records import Record
 from fedvault.formats.repair import NodeStateChange, OwnNodeStateRecord
 from fedvault.formats.storage_requests import DateNodeChange, TimedVote
-from fedvault.ledger.node_states import (
-    check_declaration,
-)
+from fedvault.ledger.config_rules import count_missing_slots
+from fedvault.ledger.node_states import check_declaration, replace_node_state
 from fedvault.ledger.repair import is_shard_movable
-from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval
+from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval, find_accepting_nodes
 from fedvault.remote.timed_votes import collect_timed_votes
 from fedvault.runtime.tasks import run_with_timeout, sleep_until_tick
 from fedvault.services.access_log import check_log
@@ -57,6 +56,17 @@ class OwnStateController:
             await asyncio.sleep(0)
         return False
 
+    async def _is_needed_for_blobs(self) -> bool:
+        """Return whether no new blob fits without this node. An active node may be down or full."""
+        config = self._node.replica.config
+        active = [node for node in config.nodes.values() if node.state == "active"]
+        async with self._node.open_temporary_pool() as pool:
+            accepting_ids = {node.node_id for node in await find_accepting_nodes(pool, active)}
+        for node in active:
+            if node.node_id not in accepting_ids:
+                config = replace_node_state(config, node.node_id, "lost")
+        return count_missing_slots(config, config.storage) > 0
+
     async def submit_change(self, change: NodeStateChange) -> None:
         node = self._node
         request = DateNodeChange(change, node.replica.header.height)
@@ -76,13 +86,20 @@ class OwnStateController:
         await node.follower.wait_for_height(proof.header.height, None)
 
     async def _reinstate_if_due(self, sequence: int) -> None:
-        """A return stops the moves, which are faster than restorations, so they get `lost_after_seconds`."""
+        """A return stops the moves, which are faster than restorations, so they get `lost_after_seconds`.
+
+        They get no time while submissions need this node.
+        """
         node, now = self._node, asyncio.get_running_loop().time()
         wait_end_time = (
             self._loss_times.setdefault(sequence, now) + node.replica.config.storage.lost_after_seconds
         )
         await node.is_inventory_complete.wait()
-        node.is_reinstatement_due = now >= wait_end_time or not await self._lacks_replaceable_shard()
+        node.is_reinstatement_due = (
+            now >= wait_end_time
+            or not await self._lacks_replaceable_shard()
+            or await self._is_needed_for_blobs()
+        )
         if node.is_reinstatement_due:
             check_log()
             await asyncio.to_thread(node.files.check_writes, node.replica.state.round.number)

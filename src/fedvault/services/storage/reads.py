@@ -36,6 +36,8 @@ MAX_DISK_READS_PER_ORGANIZATION = 8
 CERTIFICATION_WAIT_SECONDS = 15.0
 # The delay is below the reader's timeout, so that a busy node slows a read and does not fail it.
 MAX_READ_DELAY_SECONDS = 15.0
+# Well below PROBE_TIMEOUT_SECONDS, so that pacing fails no challenge.
+MAX_CHUNK_DELAY_SECONDS = 2.0
 # An organization's further reads wait outside the pacer's queue, so they neither displace others nor expire
 # into service.
 MAX_PACED_READS_PER_ORGANIZATION = 4
@@ -73,6 +75,8 @@ class Reads:
         self._pacer_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_PACED_READS_PER_ORGANIZATION)
         )
+        # Separate from `_pacer_slots`, so that a member's reads do not delay its validator's challenges.
+        self._chunk_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._model_lock, self._limiter = asyncio.Lock(), ReadLimiter()
         self.freshness = ReplicaFreshness(node.ledger, node.follower, node.start_task)
         self._approvals = AuditorApprovals(node)
@@ -212,12 +216,18 @@ class Reads:
             is_masked = node.replica.is_masked_round(blob.header.task, blob.header.round_number)
             if peer.role != "validator" or not (blob.header.is_model or is_masked):
                 raise RefusedError(f"{peer.name} may not demand a chunk of {describe_blob(blob.header)}")
-            await authorize_read(node, replace(peer, role="member"), blob, None)
+            await self._authorize(replace(peer, role="member"), blob, None)
         stripes = _get_stripes(blob, request.first_stripe, request.stripe_count)
         key = await self._get_shard_key(blob, request.shard_index)
         assignment = node.database.find_assignment(get_position(blob.header))
         if assignment and assignment.key == key and assignment.is_damaged:
             raise DamagedShardError(f"{key.file_name} is damaged")
+        if request.includes_chunk:
+            byte_count = Geometry(blob.header).chunk_bytes
+            async with self._chunk_locks[peer.organization]:
+                await run_outside_turns(
+                    node.pacer.wait_for_budget("audit", byte_count, MAX_CHUNK_DELAY_SECONDS)
+                )
         async with acquire_reply_slot(self._disk_slots[peer.organization, peer.role]) as release:
             answer, chunk = await node.compute_challenge_answer(request, key, node.node_id), None
             if request.includes_chunk:

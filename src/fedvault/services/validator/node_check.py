@@ -18,7 +18,7 @@ from fedvault.ledger.repair import select_substitute
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.transition import find_finished_task
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.node_probes import find_confirming_holders, probe_node
+from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, find_confirming_holders, probe_node
 from fedvault.runtime.tasks import gather_all
 
 MAX_REPORTS_PER_REPORTER = 4
@@ -29,6 +29,7 @@ class NodeCheck:
 
     Each organization has a quota of reports for its nodes and one for its validator, so false ones displace
     no others and cost bounded work. A report stays until the node passes, or the shard moves or cannot move.
+    The node can keep a report from its quorum, so the collection of votes for a node's report has a timeout.
     """
 
     def __init__(self, ledger: Ledger, pool: ConnectionPool, public_key: bytes, node_id: int) -> None:
@@ -38,8 +39,9 @@ class NodeCheck:
         self._challenge_lock = asyncio.Lock()
         # By role and organization.
         self._reports: dict[tuple[str, str], deque[BlobName]] = {}
-        # The longest failing blob is first.
         self._failed_seconds: dict[BlobName, float] = {}
+        # The queue of the failing blobs that nodes have reported, with the duration of each one's collection.
+        self._collected_seconds: dict[BlobName, float] = {}
         # The shards that have failed for `lost_after_seconds`, and that the other holders could rebuild.
         self.overdue_claims: dict[BlobName, ShardLossClaim] = {}
 
@@ -52,13 +54,35 @@ class NodeCheck:
         names = self._reports.setdefault(
             (peer.role, peer.organization), deque(maxlen=MAX_REPORTS_PER_REPORTER)
         )
+        if peer.role == "validator" and name in names:
+            names.remove(name)
         if name not in names and (peer.role == "validator" or len(names) < MAX_REPORTS_PER_REPORTER):
             names.append(name)
 
     def list_collected_blobs(self) -> list[BlobName]:
         """Return the failing blobs that nodes have reported, up to this validator's quota at the others."""
-        reported = {name for (role, _), names in self._reports.items() if role == "storage" for name in names}
-        return [name for name in self._failed_seconds if name in reported][:MAX_REPORTS_PER_REPORTER]
+        return list(self._collected_seconds)[:MAX_REPORTS_PER_REPORTER]
+
+    def _advance_collections(self, elapsed_seconds: float) -> None:
+        """Drop the nodes' reports whose collection has timed out, and enqueue their new failing ones.
+
+        The other validators need `lost_after_seconds` from the start of a collection. The timeout doubles it.
+        """
+        config = self._ledger.head.config
+        node_reports = [names for (role, _), names in self._reports.items() if role == "storage"]
+        for name in self.list_collected_blobs():
+            self._collected_seconds[name] += elapsed_seconds
+            if self._collected_seconds[name] > 2 * (
+                config.storage.lost_after_seconds + PROBE_TIMEOUT_SECONDS
+            ):
+                del self._collected_seconds[name]
+                for names in node_reports:
+                    if name in names:
+                        names.remove(name)
+        reported = {name for names in node_reports for name in names}
+        for name in self._failed_seconds:
+            if name in reported:
+                self._collected_seconds.setdefault(name, 0.0)
 
     def _find_consistent_blob(self, name: BlobName) -> BlobEntry | None:
         """Return the entry of a model or of a round's input, whose encoding the aggregators have checked.
@@ -108,6 +132,12 @@ class NodeCheck:
 
     async def _check_shard(self, name: BlobName, elapsed_seconds: float) -> None:
         claim, config = self._find_claim(name), self._ledger.head.config
+        if name in self._failed_seconds and config.nodes[self._node_id].state != "active":
+            # The owner can change that state and undo it at will, so it only pauses the timer.
+            entry = self._find_consistent_blob(name)
+            if entry and self._node_id in entry.holders:
+                self.overdue_claims.pop(name, None)
+                return None
         async with self._challenge_lock:
             if claim is None or await self.passes_probe(claim.entry):
                 return self._discard_blob(name)
@@ -123,6 +153,7 @@ class NodeCheck:
 
     def _discard_blob(self, name: BlobName) -> None:
         self._failed_seconds.pop(name, None)
+        self._collected_seconds.pop(name, None)
         self.overdue_claims.pop(name, None)
         for names in self._reports.values():
             if name in names:
@@ -134,3 +165,4 @@ class NodeCheck:
         for name in self._failed_seconds.keys() - reported.keys():
             self._discard_blob(name)
         await gather_all(self._check_shard(name, elapsed_seconds) for name in reported)
+        self._advance_collections(elapsed_seconds)
