@@ -119,6 +119,12 @@ def test_parity_terms_need_a_whole_group_and_differ_between_challengers(ended):
         request = storage_requests.ChallengeParity(blob, bytes(32), (group,))
         return call_node(cluster, (COMPETITOR, key_name), request, storage_requests.ParityTerms, holder.name)
 
+    def get_holder_height():
+        caller, request = (COMPETITOR, "client"), requests.GetStatus()
+        return call_node(cluster, caller, request, requests.Status, holder.name).height
+
+    # A node answers a parity challenge only once its replica has the update's certificate.
+    wait_until(lambda: get_holder_height() >= located.proof.header.height)
     assert request_terms("validator", group) != request_terms("storage-0", group)
     # A repeated index would cancel its mask.
     for invalid in (b"", b"\0", bytes(len(group)), group + group[1:], group[:-1] + b"\xff"):
