@@ -1,6 +1,6 @@
 # 2471. One machine, against release 0.3 again
 
-**Both goals for a burst are still missed.** Each figure is the median of six bursts of 40 members with 60 MB and realistic traffic.
+**Both goals for a burst are still missed, and so are those for tiny rounds and an idle consortium.** Each figure is the median of six bursts of 40 members with 60 MB and realistic traffic.
 
 | | Burst, seconds | Ratio | Goal | CPU seconds | Ratio |
 | --- | --- | --- | --- | --- | --- |
@@ -21,7 +21,34 @@ The clients have 86, the storage nodes 58 and the validators 33. The goal of 7.7
 
 **Six of d965f6fb's twelve bursts waited for the disk, and none of release 0.3.** Their runs had 447 to 1,151 core seconds of I/O wait, and the others 19 to 29.
 The fixed order may matter, because each run can inherit a busy disk from the one before. But in 2004, too, the later commit had more slow bursts, so it may well be more
-sensitive to a slow disk. The cause was not found. The two plaintext bursts without a stall took 5.98 and 6.41 s, which misses the goal as well.
+sensitive to a slow disk. The two plaintext bursts without a stall took 5.98 and 6.41 s, which misses the goal as well.
+
+**The likely cause is that clients now write payloads.** In one burst of 8 members each, `write_bytes` of `/proc/PID/io` gave the following MB. It counts dirtied pages, also of a file that is deleted before
+they reach the disk. A client writes two payloads a round, so at 40 members the clients would add 4.8 GB to the 3.4 GB of shards. No experiment has tied that to the stalls.
+
+| | Clients | Storage nodes | Validators | Aggregators | Auditors |
+| --- | --- | --- | --- | --- | --- |
+| Release 0.3 | 0 | 777 | 330 | 0 | 0 |
+| Plaintext | **961** | 777 | 403 | 236 | 0 |
+| Masked | **961** | 777 | 390 | 0 | 480 |
+
+## Tiny updates, and an idle consortium
+
+`python benchmarks/fixed_costs.py --aggregators members` ran three times for each commit, alternately, on another such machine: 40 members with 9 kB, realistic traffic, release 0.3 in plaintext and d965f6fb masked.
+The fronts are counted, and took under 0.05 s of a round. Idle cores are over 10 s, from 5 s after a round.
+
+| | Release 0.3 | d965f6fb | Ratio of medians | Goal |
+| --- | --- | --- | --- | --- |
+| CPU s of a round with arrivals over 10 s | 93.5, 91.1; 90.6, 91.8; 89.5, 87.6 | 64.3, 64.0; 62.0, 62.2; 62.1, 63.6 | **0.69** | 0.5 |
+| Its validators; storage nodes; aggregators; clients | 53; 16; 14; 7 | 35; 14; 7; 6 | | |
+| Its median time to saved, s | 0.19 to 0.22 | **0.39 to 0.46** | | |
+| Its close-to-model, s | 0.25 to 0.30 | **0.34 to 0.40** | | |
+| CPU s of a burst | 49.1, 49.5, 45.8 | 40.9, 39.9, 37.6 | **0.81** | 0.5 |
+| Idle cores | 0.68, 0.63, 0.65 | 0.51, 0.53, 0.51 | **0.78** | 0.33 |
+| Its validators; storage nodes; aggregators | 0.34; 0.24; 0.08 | 0.19; 0.25; 0.07 | | |
+| Idle cores of the whole machine, by `/proc/stat` | 0.65, 0.65, 0.70 | 0.49, 0.55, 0.50 | 0.77 | |
+
+So the idle gain is the validators' alone. The storage nodes' shared ticks of [2171](2171-an-idle-consortium.md) show none on a quiet machine.
 
 ## Every burst
 

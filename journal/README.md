@@ -46,8 +46,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2002 Where a masked round spends its time](2002-where-a-masked-round-spends-its-time.md) | The phases of full-size masked rounds on separate machines, beside 0.3. | Holds |
 | [2003 Bounds that liars cannot set](2003-bounds-that-liars-cannot-set.md) | Medians cover all listed norms, no scale follows the parent, and a last clip factor at most halves an ordinary update. | Holds |
 | [2004 Bursts on one machine](2004-bursts-on-one-machine.md) | Against 0.3, a masked burst takes 2.5 times as long, bound by CPU time. A plaintext one takes 1.5 times on a stalling disk, and 1.0 in tmpfs. | Holds |
-| [2470 Times of commands](2470-times-of-commands.md) | Commands on masked tasks take 2 to 3 times their estimated limit. A payload's header is built once. | Current |
-| [2471 One machine, against release 0.3 again](2471-one-machine-against-release-0-3.md) | A masked burst takes 2.5 times as long as in 0.3, and a plaintext one stalls on the disk more often. | Current |
+| [2470 Times of commands](2470-times-of-commands.md) | Commands on masked tasks take 2 to 3 times their estimated limit. A payload's header is built once. | Holds |
+| [2471 One machine, against release 0.3 again](2471-one-machine-against-release-0-3.md) | A masked burst takes 2.5 times as long as in 0.3, and a plaintext one stalls on the disk more often. A tiny round takes 0.69 of the CPU time, and idling 0.78. | Holds |
 | [2010 Ledger version 4](2010-ledger-version-4.md) | The state pins a masked round, and validators recompute its decision. Over f lost logs with a recovery end it. | Holds |
 | [2011 Votes that outlived their cause](2011-votes-that-outlived-their-cause.md) | Close votes sign the round's resumes, and loss votes their period. Evidence may name its keys. | Holds |
 | [2030 One approvals rule](2030-one-approvals-rule.md) | A proposal that adds a grant to a task, or changes its trainers, needs two thirds of its participants. | Holds |
