@@ -79,3 +79,53 @@ Their queue makes every approval late, so clients ask the standby too: in the fi
 Next come the servers' links: aggregators received 317 GB where three readers need 202, and nodes sent 456 GB. The 336 MB delta then takes a trainer 27 s.
 
 So 120 s needs all of these: inspectors that expand pair masks before the round or use several machines, no standby for a mere queue, no fourth reader in a long burst, and an 8-bit delta or a download that overlaps.
+
+## Where the time goes on stock hosts, at bf3cad4f
+
+These are 44 other machines. The rows ran in this order, within 19 minutes, with arrivals over 30 s.
+
+| Seconds, each round | Burst | Close-to-model | Last-submit-to-model |
+| --- | --- | --- | --- |
+| The defaults | 13.0, 13.5, 13.3 | 1.40, 1.97, 2.00, 2.53 | 5.2, 5.4, 4.1, 5.3 |
+| 12 validators paused 3 s after the last submission began | | 2.32 | 4.5 |
+| An inspector killed after 2 s | | 1.94 | 4.7 |
+| 7 members' servers killed after 3 s | | 3.00 | 5.3 |
+| `all_reduce` in buckets of 1 MB | 8.1, 8.8, 8.7 | | |
+| Plaintext, all aggregate | 15.4, 14.5, 14.2 | | |
+| Three members as inspectors, on their 4 cores | 16.0, 14.9, 15.5 | | |
+| Release 0.3 | 26.2, 27.9, 24.9 | 11.4, 8.9, 11.0 | 15.6, 16.7, 13.5 |
+| Goal | 10.0, which is 1.15 times `all_reduce` | 2.0, and 2 more with a fault | 4.5 |
+
+A masked burst took 0.92 times a plaintext one, and 1.07 times with members as inspectors. It took 1.54 times `all_reduce`. The paused validators are spread over the
+order of leaders, but I did not check that one of them led a view of that round's end.
+
+| CPU seconds of a burst; peak MB of one process | Clients | Validators | Nodes | Aggregators | Inspectors |
+| --- | --- | --- | --- | --- | --- |
+| Masked | 89; 696 | 45; 68 | 102; 146 | 189; 516 | 77; 62 |
+| Masked, members as inspectors | 93; 884 | 48; 68 | 96; 152 | 166; 361 | 88; 62 |
+| Plaintext, all aggregate | 59; 451 | 42; 65 | 129; 153 | 199; 500 | |
+
+Triples are the seconds after the first submission at which 50%, 90% and the last had finished.
+
+| | Burst (the median round) | Arrivals over 30 s (the round of 1.97 s) |
+| --- | --- | --- |
+| Limit of the links | 2.4, for 294 MB | 0.24 after the last `saved`, for 30 MB |
+| Plain TCP on such tunnels, in the design study | 10.6 to 12.4 | 1.2 to 1.7 after the last `saved` |
+| Saved | 5.9, 8.1, 11.1 | 25.1, 30.2, 32.0 |
+| Aggregators have read | 9.3, 10.7, 11.6 | 31.7, 31.9, 32.4 |
+| Attested | 12.1, 12.2, 12.2 | 32.6, 32.6, 32.6 |
+| Certified | 12.8, 12.8, 12.9 | 33.9, 33.9, 34.0 |
+| Members hold the model | 12.8, 12.8, 13.3 | 33.9, 34.0, 34.0 |
+| One submission in all such rounds: median; slowest 1% | 6.2; 11.1 | 2.9; 7.0 |
+| Hosts: transferring, computing, waiting | 76, 8, 16%; disks 4% busy | 46, 6, 48%, of which 40 before their own submission |
+| Why the last were last | Slower machines: the last to save used 86% of its CPUs, against a median of 50% | The last arrivals; then everyone waited for the certificate |
+
+## What stands in the way
+
+1. **A burst waits 3 s for the slowest tenth's uploads.** Those machines also serve shards and read as aggregators, and their tunnels take their cores. Preferring other holders gained
+   nothing. Replacing a lagging aggregator moved the last read closer to the last `saved`, but raised the aggregators' bytes from 8.3 to 9.9 GB, where three readers need 7.2.
+2. **The certificate follows the attestation by 0.6 to 1.3 s.** In two of the four spread rounds, every member waited for it. The experiment that certified first gained nothing on
+   the earlier machines, where the last member's download ended later. These rounds suggest that it can gain up to 1 s where no machine is slow, so it deserves a second measurement.
+3. **The last submission takes 2.1 to 3.8 s,** of which the 84 MB of shards take a median of 1.6.
+
+Jumbo hosts have not run this commit, and no repair ran beside these rounds.
