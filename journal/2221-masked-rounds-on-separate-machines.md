@@ -128,4 +128,15 @@ Triples are the seconds after the first submission at which 50%, 90% and the las
    the earlier machines, where the last member's download ended later. These rounds suggest that it can gain up to 1 s where no machine is slow, so it deserves a second measurement.
 3. **The last submission takes 2.1 to 3.8 s,** of which the 84 MB of shards take a median of 1.6.
 
-Jumbo hosts have not run this commit, and no repair ran beside these rounds.
+No repair ran beside these rounds.
+
+## Jumbo hosts, at bf3cad4f
+
+| Seconds, each round, on 44 other machines | Measured | Goal |
+| --- | --- | --- |
+| Close-to-model | 1.87, 1.51, 1.27, 1.22 | 0.9 |
+| Of which until the attestation; from there to the certificate | 0.49 to 0.72; 0.32 to 1.03 | |
+| Last-submit-to-model | 4.9, 3.6, 3.1, 3.5 | |
+| Burst | 7.7, 7.9, 8.5 | 4.4, which is half of `all_reduce` in one call: 8.6, 8.8, 8.9 |
+
+In these bursts the median submission sent its shards in 1.8 s but was saved after 4.0 s, and the inspectors used 96 CPU seconds on 24 cores. So they probably set the pace here too.

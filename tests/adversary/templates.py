@@ -162,8 +162,10 @@ class Templates:
         """Take the claims of an approved request, which may be a mutant, with all of their approvals."""
         request, approvals = self.create_certification_request(), defaultdict(dict)
         for inspector, inspection, reply in self._replies[InspectUpdate]:
-            if (statement := inspection.signed.statement).blob == request.statement.blob:
-                approvals[statement][inspector] = decode(reply, bytes)
+            # An inspector answers a standby request without a signature.
+            statement, signature = inspection.signed.statement, decode(reply, bytes | None)
+            if signature and statement.blob == request.statement.blob:
+                approvals[statement][inspector] = signature
         statement = self._choice([*approvals] or [request.statement])
         signatures = tuple(statements.MemberSignature(*item) for item in sorted(approvals[statement].items()))
         return round_records.MaskedUpdateRecord(
