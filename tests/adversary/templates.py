@@ -129,7 +129,10 @@ class Templates:
         holders = self._view.plan_holders(self._view.name)
         receipts = {index: Receipt(item, UNSIGNED) for index, item in enumerate(holders)}
         for _, request, reply in self._replies[requests.StoreShard]:
-            receipt, planned = decode(reply, Receipt), receipts.get(request.shard_index)
+            receipt, planned = decode(reply, Receipt | bytes), receipts.get(request.shard_index)
+            if isinstance(receipt, bytes):
+                # The request has opened an upload, and the reply lists its missing stripes.
+                continue
             if request.table == self.encodings[blob][0] and planned and planned.node_id == receipt.node_id:
                 receipts[request.shard_index] = receipt
         return tuple(receipts.values())
