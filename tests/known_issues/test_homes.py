@@ -1,16 +1,11 @@
 """Known issues of facts that only a member's home or its caller has."""
 
-from unittest import mock
-
-import pytest
-
 from fedvault import RefusedError, UnavailableError
-from fedvault.remote.shard_writer import Upload
 from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli
 from tests.known_issues.support import KnownIssueError, known_issue
-from tests.support.interrupted_submissions import CrashError
+from tests.support.interrupted_submissions import submit_until_uploaded
 
 MEMBER = "member-00"
 
@@ -30,21 +25,11 @@ def test_update_from_an_abandoned_model_that_names_the_current_parent_is_refused
 
 @known_issue
 def test_crashed_uploads_from_fresh_homes_do_not_lock_the_member_out(cluster):
-    """Each job is killed after its upload, and the next starts without the home's record of it."""
-    complete_upload = Upload.complete
-
-    async def upload_and_crash(upload, config):
-        await complete_upload(upload, config)
-        raise CrashError
-
-    def submit_update(seed):
-        cluster.get_client(MEMBER).submit_update(cluster.create_update(MEMBER, seed), 1, timeout=TIMEOUT)
-
+    """Each job is killed between its upload and its reservation, and the next starts from a fresh home."""
     try:
         # Spare nodes can take the shards of some further uploads.
         for seed in range(2 * MAX_UNCERTIFIED_SHARDS_PER_MEMBER):
-            with mock.patch.object(Upload, "complete", upload_and_crash), pytest.raises(CrashError):
-                submit_update(seed)
+            submit_until_uploaded(cluster.get_client(MEMBER), cluster.create_update(MEMBER, seed), 1)
             for name in ("outbox", "training"):
                 cluster.delete_from_home(MEMBER, name)
     except (RefusedError, UnavailableError) as error:
