@@ -24,7 +24,8 @@ import msgspec
 from blake3 import blake3
 
 from fedvault import Client
-from fedvault.client import storage_admin, storage_status
+from fedvault.client import storage_admin
+from fedvault.client.queries import storage_status
 from fedvault.formats.repair import RelocationRecord
 from fedvault.founding.settings import ConsortiumSettings, MemberSettings
 from fedvault.local_cluster import control

@@ -10,7 +10,7 @@ from pathlib import Path
 from fedvault.consensus.context import ValidatorSet
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.thresholds import compute_fault_limit
-from fedvault.ledger.placement import rank_nodes
+from fedvault.ledger.storage.placement import rank_nodes
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench.scenario import run_benchmark_cluster
 from fedvault.local_cluster.creation import create_default_settings

@@ -5,9 +5,9 @@ from pathlib import Path
 
 from fedvault.formats import requests
 from fedvault.local_cluster.bench.member import MemberGroup
-from fedvault.services.storage.model_pulls import ModelPulls
+from fedvault.services.storage.models.model_pulls import ModelPulls
+from fedvault.services.storage.models.relay import Relay
 from fedvault.services.storage.reads import Reads
-from fedvault.services.storage.relay import Relay
 from tests.support.faulty_servers import record_fault, wrap_method
 
 

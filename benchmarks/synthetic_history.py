@@ -33,11 +33,11 @@ from fedvault.formats.statements import (
 )
 from fedvault.formats.thresholds import compute_quorum
 from fedvault.home.directory import Home
+from fedvault.ledger.access.readers import list_reader_keys
 from fedvault.ledger.chain import Checkpoint, Ledger
 from fedvault.ledger.executor import build_history_key
-from fedvault.ledger.placement import select_nodes
-from fedvault.ledger.readers import list_reader_keys
-from fedvault.ledger.repair import create_move_claim, select_new_holder
+from fedvault.ledger.storage.placement import select_nodes
+from fedvault.ledger.storage.repair import create_move_claim, select_new_holder
 from fedvault.ledger.tables import Table, build_key
 from fedvault.local_cluster.directory import ClusterDirectory
 from fedvault.services.storage.assignments import AssignmentDatabase

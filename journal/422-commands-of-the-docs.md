@@ -20,7 +20,7 @@ fix below.
 | By reading: `audit signatures` lists every task, but the runbook's `revoke` had no `--task`, and would withdraw a genuine update of `default` | The runbook names the option |
 | Undefined: a proposal's *period*, the `task` of `ledger log`, a key's file name and directory mode, and a leaver's `peer_down` warnings | Added, and other sentences shortened |
 
-The first fix is in the client. [The ledger's check](../src/fedvault/ledger/risks.py) guards against consequences that a proposal does not show,
+The first fix is in the client. [The ledger's check](../src/fedvault/ledger/proposals/risks.py) guards against consequences that a proposal does not show,
 whereas the approvers see and sign a new code. A new ledger rule could also invalidate stored version 2 blocks.
 
 ## Left as it is

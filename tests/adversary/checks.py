@@ -11,9 +11,9 @@ from fedvault.formats.repair import NodeLossRecord, ShardLossRecord
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.state import State
 from fedvault.home.directory import Home
+from fedvault.ledger.access.group_keys import build_group_key_row
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.config_rows import find_config
-from fedvault.ledger.group_keys import build_group_key_row
 from fedvault.ledger.tables import Table, build_key
 from fedvault.remote.keyring import Keyring
 from fedvault.shards.geometry import Geometry

@@ -29,8 +29,9 @@ from fedvault.formats.sizes import divide_rounding_up
 from fedvault.formats.statements import MAX_MEMBER_COUNT
 from fedvault.network.limits import DECODED_SIZE_FACTOR, DEFAULT_LIMITS, MAX_MESSAGE_BYTES
 from fedvault.services.aggregator.retained_stripes import MAX_REPLIES_PER_PEER
-from fedvault.services.storage import reads, uploads
-from fedvault.services.storage.collector import MAX_RETAINED_SHARDS_PER_SENDER
+from fedvault.services.storage import reads
+from fedvault.services.storage.ingest import uploads
+from fedvault.services.storage.maintenance.collector import MAX_RETAINED_SHARDS_PER_SENDER
 from fedvault.shards.file_layout import compute_file_size
 from fedvault.shards.geometry import Geometry
 

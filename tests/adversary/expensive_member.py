@@ -14,12 +14,12 @@ from fedvault.formats.evaluations import MAX_METRIC_COUNT, EvaluationWithdrawalR
 from fedvault.formats.key_records import SecretShare
 from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord, ExclusionRecord
 from fedvault.ledger import budgets
-from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
-from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
-from fedvault.ledger.governance_checks import MAX_PROPOSAL_BYTES, MAX_REGISTERED_NODES_PER_MEMBER
-from fedvault.ledger.readers import list_entitled_readers, list_readers, list_round_recipients
-from fedvault.ledger.repair import MAX_DEPARTURES_PER_SLOT
+from fedvault.ledger.access.readers import list_entitled_readers, list_readers, list_round_recipients
+from fedvault.ledger.proposals.governance import DISABLE_SUBMIT_KEY
+from fedvault.ledger.proposals.governance_changes import MAX_NODES_PER_MEMBER
+from fedvault.ledger.proposals.governance_checks import MAX_PROPOSAL_BYTES, MAX_REGISTERED_NODES_PER_MEMBER
 from fedvault.ledger.restarts import create_restart_record
+from fedvault.ledger.storage.repair import MAX_DEPARTURES_PER_SLOT
 from tests.adversary.costs import ROUNDS_PER_DAY
 from tests.support import governance, repair
 from tests.support.consortium import Consortium, create_digest, create_encryption_key, create_member, get_key

@@ -15,7 +15,7 @@ from fedvault.formats.governance import ProposalRecord
 from fedvault.formats.records import Record, get_record_subject
 from fedvault.formats.round_records import DecisionRecord, MaskedModelRecord, ModelRecord, TimedCloseRecord
 from fedvault.home.directory import Home
-from fedvault.ledger.governance_changes import get_public_keys
+from fedvault.ledger.proposals.governance_changes import get_public_keys
 from tests.adversary.catalog import MESSAGE_TYPES
 from tests.adversary.generator import MessageGenerator
 from tests.adversary.holding import HOLD_DIRECTORY_NAME, POLL_SECONDS, iterate_held_requests

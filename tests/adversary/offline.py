@@ -1,7 +1,7 @@
 """A generator on an in-memory ledger, for tests without a cluster."""
 
 from fedvault.formats.governance import AddAuditor
-from fedvault.ledger.governance_changes import get_public_keys
+from fedvault.ledger.proposals.governance_changes import get_public_keys
 from tests.adversary.generator import MessageGenerator
 from tests.adversary.view import LedgerView
 from tests.support import governance, repair

@@ -14,9 +14,11 @@ from fedvault.formats.encoding import encode
 from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.requests import SubmitRecord
 from fedvault.formats.round_records import UpdateRecord
-from fedvault.ledger import governance, governance_checks, group_keys, rounds
+from fedvault.ledger.access import group_keys
 from fedvault.ledger.config_rules import check_config
-from fedvault.ledger.governance_changes import get_public_keys
+from fedvault.ledger.proposals import governance, governance_checks
+from fedvault.ledger.proposals.governance_changes import get_public_keys
+from fedvault.ledger.training import rounds
 from fedvault.ledger.transition import Transition
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.aggregator import key_rotation

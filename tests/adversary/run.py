@@ -25,7 +25,7 @@ from unittest import mock
 
 from fedvault.formats.records import get_record_kind
 from fedvault.home.directory import Home
-from fedvault.ledger.governance_changes import get_public_keys
+from fedvault.ledger.proposals.governance_changes import get_public_keys
 from fedvault.local_cluster.ports import HOST
 from fedvault.transfers import model_routes
 from tests.adversary.catalog import MESSAGE_TYPES

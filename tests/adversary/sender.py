@@ -20,7 +20,7 @@ from fedvault.formats.model_requests import (
     ReadModelSlice,
     StoreInitialModel,
 )
-from fedvault.ledger.repair import select_new_holder
+from fedvault.ledger.storage.repair import select_new_holder
 from fedvault.network.pool import ConnectionPool
 from fedvault.shards.geometry import Geometry
 from tests.adversary.mutation import find_values

@@ -13,10 +13,10 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.evaluations import EvaluationRecord, EvaluationWithdrawalRecord
 from fedvault.formats.model_requests import PullModelShard, ReadModelShard
 from fedvault.formats.signatures import SigningKey
-from fedvault.ledger.governance_changes import get_public_keys
-from fedvault.ledger.governance_checks import prove_possession
-from fedvault.ledger.group_keys import build_confirmation
-from fedvault.ledger.repair import create_move_claim
+from fedvault.ledger.access.group_keys import build_confirmation
+from fedvault.ledger.proposals.governance_changes import get_public_keys
+from fedvault.ledger.proposals.governance_checks import prove_possession
+from fedvault.ledger.storage.repair import create_move_claim
 from tests.adversary.mutation import UNSIGNED, HashableDict
 
 # For each type with one `signature`: the key name, the tag and the signed value.

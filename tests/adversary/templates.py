@@ -18,10 +18,10 @@ from fedvault.formats.evaluations import MAX_METRIC_COUNT, Evaluation, Evaluatio
 from fedvault.formats.inspector_requests import InspectUpdate
 from fedvault.formats.masking import SEED_BYTES
 from fedvault.formats.records import compute_record_digest
-from fedvault.ledger.governance_changes import get_endpoints
-from fedvault.ledger.readers import list_reader_keys, list_round_recipients
-from fedvault.ledger.repair import create_move_claim, find_movable_shards
+from fedvault.ledger.access.readers import list_reader_keys, list_round_recipients
+from fedvault.ledger.proposals.governance_changes import get_endpoints
 from fedvault.ledger.restarts import create_restart_record
+from fedvault.ledger.storage.repair import create_move_claim, find_movable_shards
 from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.seeds import derive_seeds
 from fedvault.shards import keys

@@ -11,7 +11,7 @@ from fedvault.coordination.view import RoundView
 from fedvault.formats import governance, requests, round_records
 from fedvault.formats.aggregator_requests import RoundReport
 from fedvault.formats.encoding import Tag, encode
-from fedvault.ledger.authorization import check_statement
+from fedvault.ledger.access.authorization import check_statement
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_shard, verify_table
 from tests.adversary.offline import NAME, create_generator

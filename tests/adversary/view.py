@@ -5,7 +5,7 @@ from blake3 import blake3
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.statements import PartitionClaim
-from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.storage.placement import select_nodes
 from fedvault.remote.shard_writer import rank_upload_nodes
 from tests.support.repair import get_entry
 

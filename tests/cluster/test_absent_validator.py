@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from fedvault.services.storage import scrubber
-from fedvault.services.storage.rebuilder import Rebuilder
+from fedvault.services.storage.maintenance import scrubber
+from fedvault.services.storage.repair.rebuilder import Rebuilder
 from fedvault.shards.file_layout import HEADER_BYTES
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import PRIVACIES, TIMEOUT, run_cli, wait_until

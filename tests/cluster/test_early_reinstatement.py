@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from fedvault.client import submission
+from fedvault.client.submitting import submission
 from fedvault.errors import UnavailableError
 from fedvault.services.storage.own_state import OwnStateController
 from fedvault.services.storage.quota import DiskQuota

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.storage_requests import ForwardStripes
-from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.storage.placement import select_nodes
 from fedvault.remote.shard_writer import rank_upload_nodes
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import write_sliced_layout

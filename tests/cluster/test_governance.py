@@ -15,7 +15,7 @@ from fedvault.formats.requests import GetStatus, Status
 from fedvault.governance import own_keys
 from fedvault.home.directory import Home
 from fedvault.ledger.config_rules import list_endpoints
-from fedvault.ledger.governance_changes import get_public_keys
+from fedvault.ledger.proposals.governance_changes import get_public_keys
 from fedvault.local_cluster.directory import Process
 from fedvault.remote.blob_lookup import locate_blob
 from tests.cluster.governance_support import approve_proposal, create_newcomer, execute_proposal, read_head

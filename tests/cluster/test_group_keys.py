@@ -12,8 +12,8 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.key_records import KeyGenerationRecord, SecretShare
 from fedvault.formats.statements import MemberSignature
 from fedvault.home.directory import Home
-from fedvault.ledger.group_keys import build_confirmation
-from fedvault.ledger.readers import list_reader_keys
+from fedvault.ledger.access.group_keys import build_confirmation
+from fedvault.ledger.access.readers import list_reader_keys
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.keyring import Keyring
 from fedvault.shards.keys import build_group_key, wrap_group_secret

@@ -12,7 +12,7 @@ import pytest
 from fedvault import InvalidInputError, RefusedError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
-from fedvault.client.round_times import MODEL_TIME_PRECISION_SECONDS
+from fedvault.client.queries.round_times import MODEL_TIME_PRECISION_SECONDS
 from fedvault.runtime.dates import format_time
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until

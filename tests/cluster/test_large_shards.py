@@ -5,11 +5,11 @@ import pytest
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.requests import ListShards, ReadShard, ShardListing, StoreShard
 from fedvault.formats.storage_requests import MAX_SHARD_BODY_BYTES, StoreShardPiece
-from fedvault.ledger.authorization import check_receipt
+from fedvault.ledger.access.authorization import check_receipt
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.shard_uploads import upload_shard
 from fedvault.runtime.loop import run_event_loop
-from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
+from fedvault.services.storage.ingest.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import wait_until, write_sliced_layout
 from tests.support.crafted_blobs import NODE, SENDER, EncodedBlob, call_node, get_error_code, list_round_files

@@ -15,7 +15,7 @@ from fedvault.remote.node_probes import MIN_PROBE_INTERVAL_SECONDS
 from fedvault.runtime.loop import run_event_loop
 from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.reads import Reads
-from fedvault.services.storage.restoration import Restorer
+from fedvault.services.storage.repair.restoration import Restorer
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.support.faulty_servers import (

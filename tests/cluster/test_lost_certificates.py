@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from fedvault import RefusedError
-from fedvault.client.submission import Submission
+from fedvault.client.submitting.submission import Submission
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 from tests.support.faulty_rounds import MANUAL_CLOSE
@@ -53,7 +53,7 @@ def test_adapters_of_lost_rounds_and_their_near_copies_are_refused(create_cluste
         wait_until(lambda: cluster.get_client().get_round().round_number > empty.number)
     first, unconfirmed = MaskedRound(cluster), cluster.members[0]
     with (
-        mock.patch("fedvault.client.submission.confirm_saved", side_effect=CrashError),
+        mock.patch("fedvault.client.submitting.submission.confirm_saved", side_effect=CrashError),
         pytest.raises(CrashError),
     ):
         cluster.get_client(unconfirmed).submit_update(

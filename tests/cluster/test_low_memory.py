@@ -11,7 +11,7 @@ from tests.cluster.harness import TIMEOUT
 SKETCH_SCRIPT = r"""
 import re, resource
 import numpy as np
-from fedvault.client.sketches import compute_sketch, estimate_distance
+from fedvault.client.submitting.sketches import compute_sketch, estimate_distance
 
 elements = np.ones(2**18, np.float32)
 data_bytes = 1024 * int(re.search(r"VmData:\s*(\d+)", open("/proc/self/status").read())[1])

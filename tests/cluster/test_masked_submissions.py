@@ -11,8 +11,8 @@ from safetensors.numpy import load_file
 from fedvault import Client, InvalidInputError, RefusedError, UnavailableError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
-from fedvault.client.encoded_updates import EncodedUpdate, encode_update
-from fedvault.client.masked_updates import PinnedRound
+from fedvault.client.submitting.encoded_updates import EncodedUpdate, encode_update
+from fedvault.client.submitting.masked_updates import PinnedRound
 from fedvault.home.signing_log import read_reservation
 from fedvault.masking.seeds import list_masks, negate_masks
 from fedvault.masking.streams import add_masks
@@ -118,7 +118,7 @@ def test_retry_masks_the_update_again_for_a_holder_that_lacks_its_shard(cluster)
     cluster.get_client(MEMBER).submit_update(update, 1, timeout=TIMEOUT)
     with (
         Client(cluster.get_home(MEMBER)) as client,
-        mock.patch("fedvault.client.saved_updates.send_shard", autospec=True) as send_shard,
+        mock.patch("fedvault.client.submitting.saved_updates.send_shard", autospec=True) as send_shard,
         mock.patch("fedvault.remote.stored_shards.list_shards", return_value=mock.Mock(indexes=())),
     ):
         client.submit_update(update, 1, timeout=TIMEOUT)
@@ -197,7 +197,7 @@ def test_second_adapter_stays_masked(cluster, tmp_path):
         payloads.append(await encode_update(*arguments))
         return payloads[-1]
 
-    with mock.patch("fedvault.client.submission.encode_update", record_payload):
+    with mock.patch("fedvault.client.submitting.submission.encode_update", record_payload):
         with Client(copy_home(cluster.get_home(MEMBER), tmp_path / "home")) as copy:
             submit_until_uploaded(copy, cluster.create_update(MEMBER, 2), 1)
         client.submit_update(cluster.create_update(MEMBER, 1), 1, timeout=TIMEOUT)
@@ -302,7 +302,7 @@ def test_no_adapter_is_uploaded_both_in_plaintext_and_masked(cluster, tmp_path, 
     def assert_refused(tensors, relation):
         parent = second.get_model()
         with (
-            mock.patch("fedvault.client.signed_updates.send_shard") as send_shard,
+            mock.patch("fedvault.client.submitting.signed_updates.send_shard") as send_shard,
             pytest.raises(RefusedError, match=f"update {relation} one that this home has uploaded") as caught,
         ):
             second.submit_update(tensors, parent=parent, timeout=TIMEOUT)
@@ -329,7 +329,7 @@ def test_stale_head_starts_no_plaintext_upload_once_the_task_is_masked(cluster):
     with (
         mock.patch.object(ledger, "wait_for_head", ask_lagging_validator_first),
         # A member of several tasks always starts with a read barrier.
-        mock.patch("fedvault.client.submission.has_other_tasks", return_value=False),
+        mock.patch("fedvault.client.submitting.submission.has_other_tasks", return_value=False),
     ):
         assert client.submit_update(update, parent=parent, timeout=TIMEOUT).round_number == 2
     assert [path.suffix for path in cluster.get_home(MEMBER).glob("training/*/uploads/*")] == [".masked"]

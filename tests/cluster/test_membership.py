@@ -4,7 +4,7 @@ import pytest
 
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
-from fedvault.ledger.governance_changes import get_public_keys
+from fedvault.ledger.proposals.governance_changes import get_public_keys
 from tests.cluster.governance_support import (
     Trainers,
     complete_key_rotation,

@@ -6,13 +6,13 @@ from contextlib import ExitStack, contextmanager
 import pytest
 
 from fedvault import Client
-from fedvault.client import outcomes
+from fedvault.client.queries import outcomes
 from fedvault.coordination import jobs
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.model_requests import ReadModelDelta
 from fedvault.services.aggregator import model_spool
 from fedvault.services.aggregator.distribution import ModelServer
-from fedvault.services.storage.relay import Relay
+from fedvault.services.storage.models.relay import Relay
 from fedvault.shards.cipher import BlobCipher, count_encrypted_delta_bytes
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout, write_small_layout

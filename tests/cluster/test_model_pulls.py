@@ -15,8 +15,8 @@ from fedvault.formats.requests import ReadShard
 from fedvault.formats.round_records import DecisionRecord, ModelRecord
 from fedvault.formats.statements import ManifestInput, MemberSignature, PublishedManifest
 from fedvault.home.directory import Home
-from fedvault.ledger.authorization import check_receipt
-from fedvault.ledger.model_holders import ModelHolders
+from fedvault.ledger.access.authorization import check_receipt
+from fedvault.ledger.storage.model_holders import ModelHolders
 from fedvault.network.server import Reply, Server
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.lifecycle import ServiceOptions

@@ -5,7 +5,7 @@ import errno
 import os
 from pathlib import Path
 
-from fedvault.services.storage.restoration import Restorer
+from fedvault.services.storage.repair.restoration import Restorer
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import wait_until
 from tests.compatibility.fixture_support import extract_fixture

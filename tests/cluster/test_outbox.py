@@ -17,13 +17,13 @@ from fedvault import Client, InvalidInputError, RefusedError
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
-from fedvault.client.sketches import compute_sketch
+from fedvault.client.submitting.sketches import compute_sketch
 from fedvault.formats.encoding import encode
 from fedvault.home.directory import Home
 from fedvault.home.privacy_log import PrivacyLog
 from fedvault.home.signing_log import reserve_round
 from fedvault.home.sketch_log import MIN_RECENT_COUNT, SketchEntry, SketchLog
-from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
+from fedvault.services.storage.ingest.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import PRIVACIES, TIMEOUT, copy_home, run_cluster, write_small_layout
@@ -117,8 +117,8 @@ def test_refusal_removes_only_the_refused_update_from_the_outbox(cluster):
     assert len(list_outbox_files(home)) == 1
     refusal = RefusedError("test", "unauthorized")
     with (
-        mock.patch("fedvault.client.submission.reserve_at_validators", side_effect=refusal),
-        mock.patch("fedvault.client.signed_updates.SignedUpdate.is_stored", True),
+        mock.patch("fedvault.client.submitting.submission.reserve_at_validators", side_effect=refusal),
+        mock.patch("fedvault.client.submitting.signed_updates.SignedUpdate.is_stored", True),
         pytest.raises(RefusedError, match="test"),
     ):
         client.submit_update(first, 1, timeout=TIMEOUT)
@@ -382,7 +382,7 @@ def test_call_that_loses_the_homes_reservation_does_not_block_the_winner(cluster
         return reserve_round(home, round_id, fingerprint)
 
     with (
-        mock.patch("fedvault.client.submission.reserve_round", reserve_for_winner_first),
+        mock.patch("fedvault.client.submitting.submission.reserve_round", reserve_for_winner_first),
         pytest.raises(RefusedError, match=fingerprint.hex()),
     ):
         client.submit_update(loser, 1, timeout=TIMEOUT)

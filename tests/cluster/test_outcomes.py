@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from fedvault import UnavailableError
-from fedvault.client import submission
+from fedvault.client.submitting import submission
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT
 

@@ -13,7 +13,7 @@ from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import ExpectModel, GetModelTable, ReadModelShard, ReadModelSlice
 from fedvault.formats.statements import MemberSignature
-from fedvault.ledger.model_holders import ModelHolders
+from fedvault.ledger.storage.model_holders import ModelHolders
 from fedvault.services.aggregator.distribution import ModelServer
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.model_routes import ModelRoutes

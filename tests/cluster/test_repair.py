@@ -6,9 +6,9 @@ from functools import partial
 
 import pytest
 
-from fedvault.ledger.placement import rank_nodes
+from fedvault.ledger.storage.placement import rank_nodes
 from fedvault.remote.blob_lookup import locate_blob
-from fedvault.services.storage.repairer_election import select_first_shard
+from fedvault.services.storage.repair.repairer_election import select_first_shard
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.cluster.runbooks import open_runbook

@@ -14,7 +14,7 @@ from fedvault.formats.storage_requests import (
     RebuildShard,
     StoreRepairedShard,
 )
-from fedvault.ledger.repair import create_move_claim
+from fedvault.ledger.storage.repair import create_move_claim
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.runtime.loop import run_event_loop

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedvault import Client, InvalidInputError, RefusedError, UnavailableError
 from fedvault.home.signing_log import read_reservation, reserve_round
 from fedvault.remote.shard_writer import Upload
-from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
+from fedvault.services.storage.ingest.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import PRIVACIES, TIMEOUT, wait_until, write_small_layout
 from tests.support.deferred_timeouts import defer_timeouts

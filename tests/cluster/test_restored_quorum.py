@@ -124,8 +124,8 @@ def test_update_is_not_saved_if_the_epoch_proof_arrives_after_the_commit(cluster
         return await confirm_shards(*arguments)
 
     with (
-        mock.patch("fedvault.client.submission.fetch_epoch_proofs", fetch_after_commit),
-        mock.patch("fedvault.client.saved_updates.confirm_shards", confirm_after_reply),
+        mock.patch("fedvault.client.submitting.submission.fetch_epoch_proofs", fetch_after_commit),
+        mock.patch("fedvault.client.submitting.saved_updates.confirm_shards", confirm_after_reply),
     ):
         assert_not_saved(client, update)
     assert is_committed.is_set()

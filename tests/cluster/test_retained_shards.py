@@ -6,8 +6,8 @@ from contextlib import closing
 import pytest
 
 from fedvault.formats.storage_requests import ChallengeAnswer
-from fedvault.services.storage import collector
 from fedvault.services.storage.assignments import NEVER, AssignmentDatabase
+from fedvault.services.storage.maintenance import collector
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.service import DATABASE_FILE_NAME
 from fedvault.services.storage.shard_files import ShardKey

@@ -6,7 +6,7 @@ from enum import Enum
 import pytest
 
 from fedvault import Client
-from fedvault.client import signed_updates
+from fedvault.client.submitting import signed_updates
 from fedvault.errors import RefusedError
 from fedvault.formats.round_records import RevocationRecord, UpdateRecord
 from fedvault.remote.status_probes import list_servers, probe_servers

@@ -6,7 +6,7 @@ import pytest
 from fedvault import InvalidInputError
 from fedvault.adapters.payload import get_dtype
 from fedvault.adapters.reader import build_payload
-from fedvault.client.parents import check_rounded_parent
+from fedvault.client.submitting.parents import check_rounded_parent
 from fedvault.integrations.updates import check_changed
 from tests.cluster.harness import PRIVACIES, TIMEOUT
 

@@ -3,7 +3,7 @@
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from fedvault.client.storage_forecast import fetch_forecast
+from fedvault.client.queries.storage_forecast import fetch_forecast
 from fedvault.errors import UnavailableError
 from fedvault.monitor.metrics import format_metrics
 from fedvault.monitor.observer import Observer

@@ -12,9 +12,9 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.storage_requests import ChallengeShard, StoreRepairedShard
-from fedvault.ledger.authorization import check_receipt
+from fedvault.ledger.access.authorization import check_receipt
 from fedvault.runtime.loop import DURABILITY_EXIT_STATUS
-from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
+from fedvault.services.storage.ingest.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from tests.cluster.harness import PRIVACIES, TIMEOUT, run_cli, wait_until
 from tests.support.crafted_blobs import (
     NODE,

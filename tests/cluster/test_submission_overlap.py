@@ -8,8 +8,8 @@ from unittest import mock
 import pytest
 
 from fedvault import Client, RefusedError
-from fedvault.client import signed_updates, submission
-from fedvault.client.signed_updates import SignedUpdate
+from fedvault.client.submitting import signed_updates, submission
+from fedvault.client.submitting.signed_updates import SignedUpdate
 from fedvault.home.signing_log import read_reservation
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.shard_writer import Upload

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from fedvault.client.signed_updates import SignedUpdate
+from fedvault.client.submitting.signed_updates import SignedUpdate
 from fedvault.home.directory import Home
 from fedvault.remote.keyring import Keyring
 from tests.cluster.governance_support import complete_key_rotation, execute_proposal, read_group_keys

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fedvault import Client, RefusedError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
-from fedvault.client import submission
+from fedvault.client.submitting import submission
 from fedvault.formats.requests import FingerprintQuery, GetEpochProof, ReadShard, RunQuery
 from fedvault.home.signing_log import reserve_round
 from fedvault.home.sketch_log import SketchLog

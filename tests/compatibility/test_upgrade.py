@@ -10,10 +10,10 @@ from fedvault.formats.config import GroupKey
 from fedvault.formats.governance import ApprovalRecord, RevokeUpdate, RollBack, SetParameters
 from fedvault.formats.round_records import RevocationRecord
 from fedvault.formats.v1 import UpgradeRecord
+from fedvault.ledger.access.group_keys import build_group_key_row
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.group_keys import build_group_key_row
-from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Tables
+from fedvault.ledger.training.retractions import iterate_revocations
 from fedvault.ledger.v1.upgrade import derive_upgrade_record
 from tests.compatibility.stored_chains import read_chain
 from tests.support.consortium import Consortium, create_member, get_key

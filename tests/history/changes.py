@@ -11,7 +11,7 @@ from fedvault.formats.requests import MaskedRoundQuery
 from fedvault.formats.round_ids import build_round_id
 from fedvault.governance import own_keys, proposals
 from fedvault.governance.incident_drafts import draft_erasures
-from fedvault.ledger.governance import get_open_proposals
+from fedvault.ledger.proposals.governance import get_open_proposals
 from tests.history.inspection import list_opened_rounds, wait_for_rotation
 from tests.history.lifecycle import FINISHING_TASK
 from tests.history.recovery import RECOVERY_TIMEOUT_SECONDS

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from fedvault.client.ledger_reads import get_round_state
+from fedvault.client.queries.ledger_reads import get_round_state
 from fedvault.errors import FedvaultError
 from fedvault.formats import requests
 from fedvault.formats.config import DEFAULT_TASK, KeyId

@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager
 from msgspec.structs import replace
 
 from fedvault.client import storage_admin
-from fedvault.client.blob_reads import find_certified
+from fedvault.client.downloads.blob_reads import find_certified
 from fedvault.formats import governance as formats
 from fedvault.formats.aggregator_requests import ConfirmGroupKey
 from fedvault.formats.blobs import MODEL_MEMBER
@@ -18,8 +18,8 @@ from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRe
 from fedvault.formats.statements import MemberSignature
 from fedvault.formats.storage_requests import BlobName, ReportNode, TimedVote
 from fedvault.governance import own_keys, proposals
-from fedvault.ledger.group_keys import build_confirmation
-from fedvault.ledger.readers import list_reader_keys, list_readers
+from fedvault.ledger.access.group_keys import build_confirmation
+from fedvault.ledger.access.readers import list_reader_keys, list_readers
 from fedvault.network.pool import ConnectionPool
 from fedvault.shards.keys import build_group_key
 

@@ -9,7 +9,7 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import asdict
 
 from fedvault import Client
-from fedvault.client.ledger_reads import get_round_state
+from fedvault.client.queries.ledger_reads import get_round_state
 from tests.cluster.harness import run_cli
 from tests.history.inspection import describe_abort, describe_masked_round, list_node_losses
 from tests.history.payloads import PayloadStore, encode_payload, list_markers

@@ -10,7 +10,7 @@ from dataclasses import replace
 import pytest
 
 from fedvault import Client
-from fedvault.ledger.governance_changes import get_public_keys
+from fedvault.ledger.proposals.governance_changes import get_public_keys
 from fedvault.local_cluster.directory import AUDITOR_NAME
 from tests.cluster.governance_support import (
     complete_key_rotation,

@@ -11,7 +11,7 @@ from fedvault import Client, RefusedError
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import create_spec
 from fedvault.adapters.writer import save_adapter
-from fedvault.ledger.task_changes import MAX_TASK_COUNT
+from fedvault.ledger.proposals.task_changes import MAX_TASK_COUNT
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import SMALL_MODEL, TIMEOUT
 

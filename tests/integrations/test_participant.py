@@ -10,7 +10,7 @@ import pytest
 
 from fedvault import Client, InvalidInputError, UnavailableError
 from fedvault.adapters.reader import build_payload
-from fedvault.client.submission import Submission
+from fedvault.client.submitting.submission import Submission
 from fedvault.home.outbox import OutboxFile, OutboxHeader
 from fedvault.home.training_log import TrainingLog
 from fedvault.integrations.participant import Participant

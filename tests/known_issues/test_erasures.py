@@ -5,7 +5,7 @@ import pytest
 from fedvault import RefusedError
 from fedvault.remote.payload_drafts import PayloadDraft
 from fedvault.runtime import spools
-from fedvault.services.storage.erased_uploads import UploadEraser
+from fedvault.services.storage.maintenance.erased_uploads import UploadEraser
 from tests.cluster.governance_support import execute_proposal
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.uncertified_uploads import SENDER, UncertifiedUploads, erase_uploads

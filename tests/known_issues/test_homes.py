@@ -1,7 +1,7 @@
 """Known issues of facts that only a member's home or its caller has."""
 
 from fedvault import RefusedError, UnavailableError
-from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
+from fedvault.services.storage.ingest.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli
 from tests.known_issues.support import KnownIssueError, known_issue

@@ -10,9 +10,9 @@ from fedvault.formats.storage_requests import (
     BlobName,
     ScanBlobs,
 )
-from fedvault.ledger.health import scan_blobs
-from fedvault.ledger.placement import rank_nodes
-from fedvault.ledger.repair import select_substitute
+from fedvault.ledger.storage.health import scan_blobs
+from fedvault.ledger.storage.placement import rank_nodes
+from fedvault.ledger.storage.repair import select_substitute
 from fedvault.services.validator import node_check
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.consortium import Consortium, get_key

@@ -23,8 +23,8 @@ from fedvault.formats.governance import (
 )
 from fedvault.formats.state import BlobEntry
 from fedvault.governance.proposals import add_threshold_changes
-from fedvault.ledger.repairers import select_repairers
-from fedvault.services.storage.relocations import Relocator
+from fedvault.ledger.storage.repairers import select_repairers
+from fedvault.services.storage.repair.relocations import Relocator
 from fedvault.transfers.peer_health import PeerHealth
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.consortium import create_genesis, create_member, get_key

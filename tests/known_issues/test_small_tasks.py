@@ -4,9 +4,9 @@ from msgspec.structs import replace
 
 from fedvault.formats import governance as formats
 from fedvault.governance.proposals import add_threshold_changes
-from fedvault.ledger.approvals import count_approvals
-from fedvault.ledger.governance_changes import apply_changes
-from fedvault.ledger.risks import list_added_risks
+from fedvault.ledger.proposals.approvals import count_approvals
+from fedvault.ledger.proposals.governance_changes import apply_changes
+from fedvault.ledger.proposals.risks import list_added_risks
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.consortium import get_key
 from tests.support.governance import build_task_creation

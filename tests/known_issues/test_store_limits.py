@@ -1,7 +1,7 @@
 """Known issues that need an operator before a shard or a storage node recovers."""
 
 from fedvault.errors import RefusedError
-from fedvault.ledger.repair import MAX_FORCED_DEPARTURES_PER_SLOT
+from fedvault.ledger.storage.repair import MAX_FORCED_DEPARTURES_PER_SLOT
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.consortium import Consortium
 from tests.support.repair import (

@@ -6,10 +6,10 @@ from fedvault.formats.repair import EmptyStartRecord, RelocationRecord
 from fedvault.ledger.budgets import Budget
 
 # The keys in `Scenario.limits` that replace these limits, both in the ledger and here.
-SHARED_STARTS = "fedvault.ledger.node_states.SHARED_STARTS"
-RESERVED_STARTS = "fedvault.ledger.node_states.EMPTY_STARTS"
-MOVE_LIMIT = "fedvault.ledger.repair.MAX_FORCED_DEPARTURES_PER_SLOT"
-PERIODS_PER_MOVE = "fedvault.ledger.repair.PERIODS_PER_FORCED_DEPARTURE"
+SHARED_STARTS = "fedvault.ledger.storage.node_states.SHARED_STARTS"
+RESERVED_STARTS = "fedvault.ledger.storage.node_states.EMPTY_STARTS"
+MOVE_LIMIT = "fedvault.ledger.storage.repair.MAX_FORCED_DEPARTURES_PER_SLOT"
+PERIODS_PER_MOVE = "fedvault.ledger.storage.repair.PERIODS_PER_FORCED_DEPARTURE"
 DEFAULT_LIMITS = {
     SHARED_STARTS: Budget("shared", capacity=128, refill=4),
     RESERVED_STARTS: Budget("reserved", capacity=16, refill=1, refill_periods=72),

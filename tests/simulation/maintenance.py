@@ -18,9 +18,9 @@ from fedvault.formats.governance import (
     SetState,
     SetWeight,
 )
-from fedvault.ledger.key_replacements import list_key_replacements
-from fedvault.ledger.placement import rank_nodes
-from fedvault.ledger.repair import select_new_holder
+from fedvault.ledger.proposals.key_replacements import list_key_replacements
+from fedvault.ledger.storage.placement import rank_nodes
+from fedvault.ledger.storage.repair import select_new_holder
 from tests.simulation.workload import RETRY_INTERVAL_MS
 from tests.support import governance, repair
 from tests.support.consortium import create_digest, create_member, get_key

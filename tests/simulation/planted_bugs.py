@@ -18,8 +18,10 @@ from fedvault.formats.encoding import encode
 from fedvault.formats.round_records import ModelRecord, UpdateRecord
 from fedvault.formats.state import RoundState
 from fedvault.formats.thresholds import compute_quorum
-from fedvault.ledger import authorization, proofs, rounds, rules
+from fedvault.ledger import proofs, rules
+from fedvault.ledger.access import authorization
 from fedvault.ledger.tables import Table, Tables
+from fedvault.ledger.training import rounds
 from fedvault.ledger.transition import DuplicateRecordError, Transition
 from tests.simulation.scenario import SMALL_LIMITS, Crash, DropMessages, Maintenance, Scenario
 

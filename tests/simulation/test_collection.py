@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from fedvault.errors import FedvaultError
 from fedvault.formats.encoding import decode
 from fedvault.formats.state import BlobEntry
-from fedvault.ledger import repair
-from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.storage import repair
+from fedvault.ledger.storage.placement import select_nodes
 from fedvault.ledger.tables import Table
 from fedvault.services.storage.assignments import FIRST_POSITION, NEVER, AssignmentDatabase
-from fedvault.services.storage.collector import Verdict, decide_collection
+from fedvault.services.storage.maintenance.collector import Verdict, decide_collection
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import ShardKey
 from fedvault.shards.file_layout import compute_file_size

@@ -5,8 +5,9 @@ from unittest import mock
 
 import pytest
 
-from fedvault.ledger import approvals, proposal_conflicts, repair
 from fedvault.ledger.budgets import Budget
+from fedvault.ledger.proposals import approvals, proposal_conflicts
+from fedvault.ledger.storage import repair
 from tests.simulation.ledger_limits import MOVE_LIMIT, PERIODS_PER_MOVE, RESERVED_STARTS, SHARED_STARTS
 from tests.simulation.scenario import Maintenance, Scenario, ValidatorChange, generate_scenario
 from tests.simulation.simulation import Simulation, use_hash_signatures

@@ -9,7 +9,9 @@ from fedvault.errors import RefusedError
 from fedvault.formats.blobs import ReceiptClaim
 from fedvault.formats.records import get_record_kind
 from fedvault.formats.repair import OwnNodeStateRecord
-from fedvault.ledger import authorization, node_states, rules
+from fedvault.ledger import rules
+from fedvault.ledger.access import authorization
+from fedvault.ledger.storage import node_states
 from tests.simulation.scenario import Maintenance, Scenario, generate_scenario
 from tests.simulation.simulation import Simulation, use_hash_signatures
 

@@ -49,7 +49,7 @@ def test_checker_notices_a_censored_update_of_the_second_task():
 
 def test_checker_notices_a_paused_task_that_advances():
     with (
-        mock.patch("fedvault.ledger.authorization.check_running"),
+        mock.patch("fedvault.ledger.access.authorization.check_running"),
         pytest.raises(AssertionError, match="paused task"),
     ):
         run_with_second_task(Scenario(), 0)

@@ -24,8 +24,8 @@ from fedvault.home.directory import write_json_file
 from fedvault.ledger import prover
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.config_rows import find_config
-from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.training.retractions import iterate_revocations
 from fedvault.ledger.upgrades import find_next_upgrade
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.support.blocks import build_unchecked_block

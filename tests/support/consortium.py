@@ -54,11 +54,11 @@ from fedvault.formats.statements import (
     ValidatorSignatures,
     sign_statement,
 )
+from fedvault.ledger.access.group_keys import build_confirmation
+from fedvault.ledger.access.readers import list_reader_keys
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.group_keys import build_confirmation
-from fedvault.ledger.model_holders import ModelHolders, rank_model_nodes
-from fedvault.ledger.placement import rank_nodes, select_nodes
-from fedvault.ledger.readers import list_reader_keys
+from fedvault.ledger.storage.model_holders import ModelHolders, rank_model_nodes
+from fedvault.ledger.storage.placement import rank_nodes, select_nodes
 from fedvault.ledger.tables import Tables
 from fedvault.ledger.upgrades import find_next_upgrade
 from fedvault.masking.decision import decide_masked_round

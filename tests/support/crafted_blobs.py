@@ -18,7 +18,7 @@ from fedvault.formats.statements import (
     StoredModel,
     sign_statement,
 )
-from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.storage.placement import select_nodes
 from fedvault.remote.inspectors import collect_approvals
 from fedvault.shards.fingerprints import compute_fingerprint
 from fedvault.shards.hashes import compute_shard_root

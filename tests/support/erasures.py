@@ -1,7 +1,7 @@
 """Erasures on a ledger in memory."""
 
 from fedvault.formats.governance import EraseUpdate
-from fedvault.ledger.erasures import list_further_erasures
+from fedvault.ledger.training.erasures import list_further_erasures
 from tests.support.repair import get_entry
 
 

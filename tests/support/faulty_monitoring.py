@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from fedvault.errors import UnavailableError
 from fedvault.formats.audits import Audit, AuditRecord
 from fedvault.formats.encoding import Tag
-from fedvault.ledger import health
+from fedvault.ledger.storage import health
 from fedvault.network.server import Server
 from fedvault.services.validator.reachability import ReachabilityProber
 from tests.support.faulty_servers import record_fault, wrap_method

@@ -13,15 +13,15 @@ from fedvault.network.server import Reply, Server
 from fedvault.network.sockets import create_listener
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.tasks import start_background_task
-from fedvault.services.storage import uploads as uploads_module
-from fedvault.services.storage.forwarder import Forwarder
+from fedvault.services.storage.ingest import uploads as uploads_module
+from fedvault.services.storage.ingest.forwarder import Forwarder
+from fedvault.services.storage.ingest.uploads import Uploads
+from fedvault.services.storage.models.relay import Relay
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.reads import Reads
-from fedvault.services.storage.relay import Relay
-from fedvault.services.storage.repairer_election import RepairerElection
-from fedvault.services.storage.restoration import Restorer
+from fedvault.services.storage.repair.repairer_election import RepairerElection
+from fedvault.services.storage.repair.restoration import Restorer
 from fedvault.services.storage.shard_files import ShardFiles
-from fedvault.services.storage.uploads import Uploads
 from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
 
 

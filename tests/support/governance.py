@@ -11,8 +11,8 @@ from fedvault.formats.round_ids import TaskRound
 from fedvault.formats.round_records import TickRecord
 from fedvault.formats.spec import AdapterSpec, TensorSpec
 from fedvault.formats.thresholds import compute_default_min_updates
-from fedvault.ledger.governance_changes import get_organization
-from fedvault.ledger.governance_checks import prove_possession
+from fedvault.ledger.proposals.governance_changes import get_organization
+from fedvault.ledger.proposals.governance_checks import prove_possession
 from tests.support.consortium import create_digest, create_encryption_key, get_key
 
 TASK_SPEC = AdapterSpec("float16", (TensorSpec("other.lora_A.weight", (2, 16)),), "{}")

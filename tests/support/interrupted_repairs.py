@@ -17,7 +17,8 @@ from fedvault.local_cluster.directory import ClusterDirectory
 from fedvault.network.dispatch import ServerConnection
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.lifecycle import ServiceOptions
-from fedvault.services.storage import collector, uploads
+from fedvault.services.storage.ingest import uploads
+from fedvault.services.storage.maintenance import collector
 from tests.support.faulty_servers import capture_arguments, record_fault, wrap_method
 
 

@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from fedvault.client.signed_updates import SignedUpdate
+from fedvault.client.submitting.signed_updates import SignedUpdate
 from fedvault.remote.shard_writer import Upload
 from tests.cluster.harness import TIMEOUT
 

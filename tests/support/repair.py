@@ -20,8 +20,8 @@ from fedvault.formats.repair import (
 )
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.statements import ValidatorSignatures
-from fedvault.ledger.repair import create_move_claim, find_movable_shards
-from fedvault.ledger.repairers import select_repairers
+from fedvault.ledger.storage.repair import create_move_claim, find_movable_shards
+from fedvault.ledger.storage.repairers import select_repairers
 from fedvault.ledger.tables import Table, build_key
 
 

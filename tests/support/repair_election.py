@@ -8,7 +8,7 @@ from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.repair import RelocationRecord
 from fedvault.formats.state import BlobEntry
 from fedvault.services.storage.assignments import Assignment
-from fedvault.services.storage.repairer import Repairer
+from fedvault.services.storage.repair.repairer import Repairer
 from tests.support.storage_node import create_node
 
 FAULTY_NODE, LOST_NODE, STEP_SECONDS = 2, 4, 30

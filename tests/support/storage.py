@@ -1,6 +1,7 @@
 """Inspection of a local cluster's storage."""
 
-from fedvault.client import storage_admin, storage_status
+from fedvault.client import storage_admin
+from fedvault.client.queries import storage_status
 from fedvault.home.directory import Home
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.blob_lookup import locate_blob

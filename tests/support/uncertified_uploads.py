@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from fedvault.formats.governance import EraseUpdate
 from fedvault.formats.signatures import SigningKey
 from fedvault.runtime.buffers import BufferPool
-from fedvault.services.storage import erased_uploads
 from fedvault.services.storage.assignments import AssignmentDatabase
+from fedvault.services.storage.maintenance import erased_uploads
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import ShardFiles, ShardKey

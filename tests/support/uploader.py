@@ -7,9 +7,9 @@ from msgspec.structs import replace
 from fedvault.formats.blobs import Blob, BlobHeader, Code, PayloadShape, Receipt, ReceiptClaim
 from fedvault.formats.config import Endpoint, StorageNode
 from fedvault.formats.encoding import Tag
-from fedvault.ledger.authorization import check_receipts
-from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
-from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.access.authorization import check_receipts
+from fedvault.ledger.proposals.governance_changes import MAX_NODES_PER_MEMBER
+from fedvault.ledger.storage.placement import select_nodes
 from fedvault.remote import shard_writer
 from fedvault.remote.shard_writer import Upload
 from fedvault.remote.transfers import Transfers

@@ -26,7 +26,7 @@ def test_documented_limits_have_their_values():
     ("phrase", "name", "unit"),
     [
         ("at most {:,g} members", "ledger.config_rules.MAX_ORGANIZATION_COUNT", 1),
-        ("at most {:g} dimensions", "ledger.task_changes.MAX_TENSOR_DIMENSIONS", 1),
+        ("at most {:g} dimensions", "ledger.proposals.task_changes.MAX_TENSOR_DIMENSIONS", 1),
         ("{:g} times a minute", "services.read_limits.MAX_READS_PER_PERIOD", 1),
         ("or {:g} minutes without one", "consensus.ticks.PERIOD_TIMEOUT_MS", 60_000),
         ("every {:g} periods", "ledger.budgets.KEY_ROTATIONS.refill_periods", 1),
@@ -34,8 +34,8 @@ def test_documented_limits_have_their_values():
         ("each request by {:g} s", "remote.ledger_client.HEDGE_SECONDS", 1),
         ("delays its round by {:g} s", "coordination.inputs.UNREADABLE_SECONDS", 1),
         ("by {:g} s if over a third", "coordination.inputs.OUTAGE_SECONDS", 1),
-        ("replaced after {:g} s", "services.storage.repairer_election.TAKEOVER_SECONDS", 1),
-        ("replaced after {:g} hours", "services.storage.repairer_election.MAX_TERM_SECONDS", 3600),
+        ("replaced after {:g} s", "services.storage.repair.repairer_election.TAKEOVER_SECONDS", 1),
+        ("replaced after {:g} hours", "services.storage.repair.repairer_election.MAX_TERM_SECONDS", 3600),
     ],
 )
 def test_limits_in_the_prose_have_their_values(phrase, name, unit):

@@ -25,7 +25,7 @@ from fedvault.formats.round_records import (
     UpdateRecord,
 )
 from fedvault.formats.v1 import GroupKeyRecord
-from fedvault.ledger.descriptions import describe_change, describe_edit
+from fedvault.ledger.proposals.descriptions import describe_change, describe_edit
 from fedvault.runtime.dates import format_time
 
 EXECUTION_REMARK = "executes it"

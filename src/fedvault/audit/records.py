@@ -26,7 +26,7 @@ from fedvault.formats.round_records import (
 )
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.ledger.proofs import Verifier
-from fedvault.ledger.retractions import find_erasures, find_revocation_index
+from fedvault.ledger.training.retractions import find_erasures, find_revocation_index
 
 
 def list_submit_signatures(record: Record) -> list[tuple[Tag, object, bytes, bytes | None]]:

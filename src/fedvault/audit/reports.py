@@ -10,7 +10,7 @@ from fedvault.formats.config import Privacy
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.round_records import FailureReason
-from fedvault.ledger.ancestry import Ancestry
+from fedvault.ledger.training.ancestry import Ancestry
 
 RoundOutcome: TypeAlias = Literal[
     "initial_model", "model", "certified_model", "no_model", "failed", "cancelled", "erased_input"

@@ -20,14 +20,14 @@ from fedvault.formats.round_ids import RoundId
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import RevocationEntry
 from fedvault.formats.statements import Manifest
-from fedvault.ledger.ancestry import (
+from fedvault.ledger.proofs import verify_state
+from fedvault.ledger.training.ancestry import (
     Ancestry,
     find_input_rounds,
     iterate_revoked_inputs,
     trace_ancestry,
 )
-from fedvault.ledger.proofs import verify_state
-from fedvault.ledger.retractions import find_revoked_index, verify_revocations
+from fedvault.ledger.training.retractions import find_revoked_index, verify_revocations
 
 REVOCATION_WARNING = "an update was revoked"
 PROOF_ONLY_WARNING = "nothing was recomputed, as the export has no tensors"

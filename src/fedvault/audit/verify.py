@@ -25,7 +25,7 @@ from fedvault.formats.blocks import Block, EpochProof
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import get_record_kind
 from fedvault.formats.state import RevocationEntry
-from fedvault.ledger.retractions import find_erasures
+from fedvault.ledger.training.retractions import find_erasures
 from fedvault.runtime.blas import limit_blas_threads
 
 

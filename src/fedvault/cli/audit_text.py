@@ -19,7 +19,7 @@ from fedvault.audit.reports import (
 from fedvault.audit.suspects import MIN_SUSPECT_SCORE, InputScore, SuspectsReport
 from fedvault.cli.output import format_table
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
-from fedvault.ledger.ancestry import Ancestry
+from fedvault.ledger.training.ancestry import Ancestry
 from fedvault.runtime.dates import format_time
 
 MAX_LISTED_OTHER_INPUTS = 10

@@ -14,9 +14,9 @@ from fedvault.formats.plans import format_plan
 from fedvault.formats.thresholds import compute_majority
 from fedvault.founding.planning import Tolerances, compute_tolerances
 from fedvault.founding.transfer_times import predict_burst_seconds
-from fedvault.ledger.descriptions import describe_update_readers, list_update_readers
-from fedvault.ledger.inspector_changes import map_reading_inspectors
-from fedvault.ledger.risks import compute_exposure, describe_risk
+from fedvault.ledger.proposals.descriptions import describe_update_readers, list_update_readers
+from fedvault.ledger.proposals.inspector_changes import map_reading_inspectors
+from fedvault.ledger.proposals.risks import compute_exposure, describe_risk
 
 
 def _describe_aggregators(config: Config) -> str:

@@ -15,27 +15,15 @@ from typing import Annotated, Any, ParamSpec, Self, TypeVar
 
 from msgspec import Meta
 
-from fedvault.client import (
-    audit_results,
-    blob_reads,
-    evaluations,
-    ledger_reads,
-    model_reads,
-    progress,
-    releases,
-    results,
-    revocation,
-    round_times,
-    submission,
-    task_selection,
-    tasks,
-    training_rounds,
-)
-from fedvault.client.pending_updates import read_pending_update
+from fedvault.client import evaluations, results, revocation, task_selection, training_rounds
+from fedvault.client.downloads import blob_reads, model_reads
+from fedvault.client.queries import audit_results, ledger_reads, progress, releases, round_times, tasks
 from fedvault.client.session import Session
 from fedvault.client.stage_log import run_with_stage_log
-from fedvault.client.unchecked_submission import submit_unchecked_update
-from fedvault.client.updates import NewUpdate, Origin
+from fedvault.client.submitting import submission
+from fedvault.client.submitting.pending_updates import read_pending_update
+from fedvault.client.submitting.unchecked_submission import submit_unchecked_update
+from fedvault.client.submitting.updates import NewUpdate, Origin
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.config import Positive
 from fedvault.formats.encoding import Unsigned
@@ -253,7 +241,7 @@ class Client:
         `reference`, such as the id of a data set, is signed with the update. Every organization can read it.
         """
         from fedvault.adapters.reader import open_payload
-        from fedvault.client.update_inputs import copy_payload, read_parent
+        from fedvault.client.submitting.update_inputs import copy_payload, read_parent
 
         if (round_number is None) == (parent is None):
             raise InvalidInputError("expected exactly one of round_number and parent")
@@ -296,7 +284,7 @@ class Client:
 
         A restarted process calls this before it trains. It raises the errors of `submit_update`.
         """
-        from fedvault.client.update_inputs import read_parent
+        from fedvault.client.submitting.update_inputs import read_parent
 
         if parent.task != self.task:
             raise InvalidInputError(f"parent is of the task {parent.task!r}, expected {self.task!r}")
@@ -447,7 +435,7 @@ class Client:
         timeout: float | None = DEFAULT_TIMEOUT_SECONDS,
     ) -> results.OpenedUpdate:
         """Unmask this member's update. An auditor names the `member` of an approved investigation."""
-        from fedvault.client.opened_updates import fetch_opened_update
+        from fedvault.client.downloads.opened_updates import fetch_opened_update
 
         if member is None and self.home.identity.kind != "member":
             raise InvalidInputError(f"{self.home.name!r} has no updates of its own; name the member")

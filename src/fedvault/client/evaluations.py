@@ -8,7 +8,7 @@ from typing import Any
 
 from fedvault.client.results import MetricsReport
 from fedvault.client.session import Session
-from fedvault.client.signing_keys import check_member_home, load_submit_key
+from fedvault.client.submitting.signing_keys import check_member_home, load_submit_key
 from fedvault.client.task_selection import check_task_named
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import Tag

@@ -19,7 +19,7 @@ from fedvault.formats.plans import Plan
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.state import RoundState
-from fedvault.ledger.ancestry import Ancestry, RevokedInput
+from fedvault.ledger.training.ancestry import Ancestry, RevokedInput
 from fedvault.runtime.arguments import TorchModule, check_arguments
 from fedvault.runtime.files import export_files, write_file
 from fedvault.runtime.spools import MemorySpool, Spool, open_spool

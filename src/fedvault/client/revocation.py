@@ -1,11 +1,11 @@
 """A member's revocation of its own update."""
 
 from fedvault.client import results
-from fedvault.client.ledger_reads import fetch_revocations
+from fedvault.client.queries.ledger_reads import fetch_revocations
 from fedvault.client.session import Session
-from fedvault.client.signing_keys import check_member_home, load_submit_key
+from fedvault.client.submitting.signing_keys import check_member_home, load_submit_key
+from fedvault.client.submitting.upgraded_updates import find_upgraded_copy
 from fedvault.client.task_selection import check_task_named
-from fedvault.client.upgraded_updates import find_upgraded_copy
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import Tag, shorten_text
 from fedvault.formats.records import Record, get_record_subject
@@ -13,7 +13,7 @@ from fedvault.formats.requests import FingerprintQuery
 from fedvault.formats.round_records import Revocation, RevocationRecord, UpdateRecord
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import FingerprintEntry
-from fedvault.ledger.retractions import find_revocation_index, get_annulment_prefix
+from fedvault.ledger.training.retractions import find_revocation_index, get_annulment_prefix
 from fedvault.remote.blob_lookup import find_certified
 from fedvault.remote.ledger_client import Head
 

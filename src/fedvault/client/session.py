@@ -7,10 +7,10 @@ from contextlib import suppress
 from functools import cached_property, partial
 from typing import TYPE_CHECKING
 
-from fedvault.client.ancestries import AncestryReader
-from fedvault.client.kernel_threads import KernelThreads
-from fedvault.client.model_cache import ModelCache
-from fedvault.client.outcomes import OutcomeReader
+from fedvault.client.downloads.model_cache import ModelCache
+from fedvault.client.queries.ancestries import AncestryReader
+from fedvault.client.queries.outcomes import OutcomeReader
+from fedvault.client.submitting.kernel_threads import KernelThreads
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats.blobs import BlobHeader
 from fedvault.formats.definitions import Definition
@@ -19,7 +19,7 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.formats.sizes import round_up
 from fedvault.home.directory import Home
 from fedvault.home.trusted_epochs import apply_trusted_epoch
-from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.storage.placement import select_nodes
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.tunnels import Gateways, parse_gateways
 from fedvault.remote.key_sharing import KeySharer
@@ -40,7 +40,7 @@ from fedvault.transfers.scheduler import UPLOAD
 
 if TYPE_CHECKING:
     from fedvault.adapters.payload import PayloadLayout
-    from fedvault.client.pair_masks import PairMasks
+    from fedvault.client.submitting.pair_masks import PairMasks
 
 # The idle buffers suffice for a payload, its shards, a model and its ciphertext, so that a round allocates no
 # new memory. The unit is the longer of an update and a model.
@@ -234,7 +234,7 @@ class Session:
             self._mask_preparation.cancel()
 
     async def _prepare_pair_masks(self) -> None:
-        from fedvault.client.masked_updates import prepare_pair_masks
+        from fedvault.client.submitting.masked_updates import prepare_pair_masks
 
         await asyncio.sleep(CONNECT_DELAY_SECONDS)
         # The submission reports a missing key or a lack of memory.

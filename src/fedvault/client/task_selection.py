@@ -3,9 +3,9 @@
 import os
 from pathlib import Path
 
+from fedvault.client.queries.tasks import list_task_heads
 from fedvault.client.results import Model
 from fedvault.client.session import Session
-from fedvault.client.tasks import list_task_heads
 from fedvault.errors import UnnamedTaskError
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.home.training_log import TrainingLog

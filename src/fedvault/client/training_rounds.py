@@ -1,7 +1,7 @@
 """Waiting for the next round that a member can train for."""
 
-from fedvault.client.model_reads import fetch_latest_model, wait_for_model
-from fedvault.client.progress import find_first_eligible_round, wait_with_progress
+from fedvault.client.downloads.model_reads import fetch_latest_model, wait_for_model
+from fedvault.client.queries.progress import find_first_eligible_round, wait_with_progress
 from fedvault.client.results import Model
 from fedvault.client.session import Session
 from fedvault.errors import RefusedError

@@ -19,7 +19,7 @@ from fedvault.formats.round_ids import split_round_id
 from fedvault.formats.round_records import CloseRecord, RevocationRecord, TimedCloseRecord, UpdateRecord
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.ledger.executor import Snapshot
-from fedvault.ledger.rounds import build_close_claim, find_missing_members
+from fedvault.ledger.training.rounds import build_close_claim, find_missing_members
 
 USUAL_DURATION_ROUNDS = 5
 # How many further deadlines a round waits for the members that could replace its revoked updates.

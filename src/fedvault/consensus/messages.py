@@ -103,7 +103,7 @@ class PendingRecords(Struct, frozen=True, tag=7):
 
 
 class CloseVote(Struct, frozen=True, tag=8):
-    """The sender's CLOSE signature of `ledger.rounds.build_close_claim`; see CloseRecord."""
+    """The sender's CLOSE signature of `ledger.training.rounds.build_close_claim`; see CloseRecord."""
 
     epoch: Unsigned
     round_id: RoundId

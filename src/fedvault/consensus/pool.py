@@ -45,11 +45,11 @@ from fedvault.formats.round_records import (
 )
 from fedvault.formats.state import State
 from fedvault.formats.statements import CertificationRequest, SignedStatement
-from fedvault.ledger.authorization import check_sender
-from fedvault.ledger.evidence import create_evidence
+from fedvault.ledger.access.authorization import check_sender
 from fedvault.ledger.executor import Snapshot
 from fedvault.ledger.prover import read_record_block
-from fedvault.ledger.rounds import ConflictError
+from fedvault.ledger.training.evidence import create_evidence
+from fedvault.ledger.training.rounds import ConflictError
 from fedvault.ledger.transition import DuplicateRecordError
 
 # A record that is invalid here, from a validator that is ahead, is dropped after this time.

@@ -21,7 +21,7 @@ validator without a log waits for a reply from every validator that is not absen
 certificate and creates a log. An empty disk names the validators of the genesis, whatever has happened since,
 so at height 0 it also waits for a reply from a validator with a log. A finalized block survives if one of its
 q finalizers kept its log and is present and honest, or if a present and honest validator has committed it.
-The restart records of such validators end every masked round; see `ledger.recoveries`.
+The restart records of such validators end every masked round; see `ledger.training.recoveries`.
 """
 
 from collections.abc import Iterator

@@ -23,7 +23,7 @@ from fedvault.formats.round_records import (
 )
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import AttestedManifest, Manifest, MemberSignature, MemberSignatures
-from fedvault.ledger.rounds import create_exclusion_claim
+from fedvault.ledger.training.rounds import create_exclusion_claim
 from fedvault.masking.decision import decide_masked_round
 
 

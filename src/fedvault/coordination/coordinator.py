@@ -59,7 +59,7 @@ from fedvault.formats.statements import (
     StoredModel,
 )
 from fedvault.ledger.executor import ChainHead
-from fedvault.ledger.rounds import create_exclusion_claim
+from fedvault.ledger.training.rounds import create_exclusion_claim
 
 # An attestation is overdue this long after twice the time that this machine needed for its own.
 ATTESTATION_SLACK_SECONDS = 0.5

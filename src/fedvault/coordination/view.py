@@ -18,10 +18,10 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.round_ids import RoundId
 from fedvault.formats.round_records import FailureReason
 from fedvault.formats.statements import MemberSignature, MemberSignatures, PartitionClaim
-from fedvault.ledger.authorization import is_signed_by_aggregator
+from fedvault.ledger.access.authorization import is_signed_by_aggregator
 from fedvault.ledger.executor import ChainHead
-from fedvault.ledger.model_holders import ModelHolders
-from fedvault.ledger.rounds import is_round_complete
+from fedvault.ledger.storage.model_holders import ModelHolders
+from fedvault.ledger.training.rounds import is_round_complete
 from fedvault.masking.rounds import MaskParameters
 
 

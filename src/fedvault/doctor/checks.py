@@ -9,8 +9,8 @@ from pathlib import Path
 
 from fedvault.adapters.base_model import get_base_digest, get_base_name
 from fedvault.client.api import Client
+from fedvault.client.queries.storage_forecast import describe_forecast
 from fedvault.client.session import Session, list_connection_key_names
-from fedvault.client.storage_forecast import describe_forecast
 from fedvault.doctor.gateway_checks import check_gateway_access, check_gateways
 from fedvault.doctor.host_checks import HostWarning, check_congestion_control, check_host, check_own_addresses
 from fedvault.errors import FedvaultError
@@ -21,10 +21,10 @@ from fedvault.formats.round_ids import DEFAULT_TASK, describe_task
 from fedvault.founding.ceremony import check_approvals
 from fedvault.governance.key_history import find_history_gaps, list_unverified_auditors
 from fedvault.home.directory import GENESIS_FILE_NAME, INITIAL_MODEL_FILE_NAME, Home, read_json_file
-from fedvault.ledger import risks
-from fedvault.ledger.descriptions import describe_update_readers
-from fedvault.ledger.governance_changes import get_organization, map_registered_keys
-from fedvault.ledger.inspector_changes import map_reading_inspectors
+from fedvault.ledger.proposals import risks
+from fedvault.ledger.proposals.descriptions import describe_update_readers
+from fedvault.ledger.proposals.governance_changes import get_organization, map_registered_keys
+from fedvault.ledger.proposals.inspector_changes import map_reading_inspectors
 from fedvault.monitor.acknowledgement import write_acknowledgement
 from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.detection import assess_observation

@@ -241,7 +241,7 @@ class PublishedManifest(AttestedManifest, frozen=True, tag="published_manifest")
 
 
 class ApprovedManifest(PublishedManifest, frozen=True, tag="approved_manifest"):
-    """A published manifest whose holders include substitutes; see `ledger.model_holders`.
+    """A published manifest whose holders include substitutes; see `ledger.storage.model_holders`.
 
     `approvals` are the first committee's SUBSTITUTE_HOLDERS signatures of (round_id, substitute count).
     """

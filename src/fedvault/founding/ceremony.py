@@ -49,10 +49,10 @@ from fedvault.home.identity import (
     list_decryption_keys,
     read_public_file,
 )
+from fedvault.ledger.access.readers import list_reader_keys
 from fedvault.ledger.config_rules import check_config, check_masked_models, check_unique
-from fedvault.ledger.inspector_changes import map_reading_inspectors
-from fedvault.ledger.readers import list_reader_keys
-from fedvault.ledger.risks import (
+from fedvault.ledger.proposals.inspector_changes import map_reading_inspectors
+from fedvault.ledger.proposals.risks import (
     MIN_PRIVATE_INPUT_COUNT,
     compute_exposure,
     describe_risk,

@@ -13,7 +13,7 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.founding.settings import ConsortiumSettings, StorageSettings
 from fedvault.ledger.config_rules import count_slots
-from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.storage.placement import select_nodes
 from fedvault.remote.shard_writer import rank_upload_nodes
 
 MAX_DEFAULT_DATA_SHARDS = 10

@@ -29,7 +29,7 @@ from fedvault.formats.encoding import Name, Text
 from fedvault.formats.masking import DEFAULT_DELTA_BITS, DeltaBits
 from fedvault.formats.plans import Plan
 from fedvault.ledger.config_rules import check_name, check_unique
-from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
+from fedvault.ledger.proposals.governance_changes import MAX_NODES_PER_MEMBER
 from fedvault.runtime.files import read_text_file
 from fedvault.runtime.hyperparameters import parse_hyperparameter
 from fedvault.runtime.setting_values import normalize_setting

@@ -9,8 +9,8 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Config
 from fedvault.formats.governance import Change, Exposure, Redundancy, Risk
 from fedvault.ledger.config_rules import check_config, count_missing_slots, count_slots
-from fedvault.ledger.governance_changes import apply_changes
-from fedvault.ledger.risks import (
+from fedvault.ledger.proposals.governance_changes import apply_changes
+from fedvault.ledger.proposals.risks import (
     compute_redundancy,
     describe_risk,
     list_added_risks,

@@ -9,8 +9,8 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.config import GROUPS, Config
 from fedvault.formats.governance import Change
 from fedvault.governance.plan_drafts import PRIVACY_NAMES
-from fedvault.ledger.descriptions import flatten_parameters, list_update_readers
-from fedvault.ledger.governance_changes import apply_changes
+from fedvault.ledger.proposals.descriptions import flatten_parameters, list_update_readers
+from fedvault.ledger.proposals.governance_changes import apply_changes
 from fedvault.remote.ledger_client import Head
 
 

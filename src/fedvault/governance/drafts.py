@@ -29,8 +29,8 @@ from fedvault.governance.plan_drafts import PRIVACY_NAMES, take_privacy_change, 
 from fedvault.governance.task_drafts import NewTask, draft_task, list_participants, select_default_replayer
 from fedvault.home.identity import read_public_file
 from fedvault.ledger.config_rules import check_name, check_unique
-from fedvault.ledger.governance_changes import apply_changes
-from fedvault.ledger.task_changes import list_trainer_weights
+from fedvault.ledger.proposals.governance_changes import apply_changes
+from fedvault.ledger.proposals.task_changes import list_trainer_weights
 from fedvault.remote.blob_lookup import locate_blob
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.runtime.setting_values import fold_word, match_key, normalize_setting

@@ -1,7 +1,7 @@
 """Withdrawing an evaluation, such as one that a stolen submit key has signed."""
 
 from fedvault.client.session import Session
-from fedvault.client.signing_keys import check_member_home
+from fedvault.client.submitting.signing_keys import check_member_home
 from fedvault.client.task_selection import check_task_named
 from fedvault.formats.encoding import Tag
 from fedvault.formats.evaluations import EvaluationWithdrawalRecord

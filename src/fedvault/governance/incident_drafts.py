@@ -3,15 +3,15 @@
 from collections import defaultdict
 from collections.abc import Sequence
 
-from fedvault.client.ledger_reads import get_round_state
+from fedvault.client.queries.ledger_reads import get_round_state
 from fedvault.errors import RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.requests import BlobQuery, FingerprintQuery
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.formats.state import BlobEntry, FingerprintEntry, State
-from fedvault.ledger.audits import list_open_disputes
 from fedvault.ledger.config_rules import check_name
+from fedvault.ledger.training.audits import list_open_disputes
 from fedvault.remote.blob_lookup import check_stored, locate_blob
 from fedvault.remote.ledger_client import LedgerClient
 

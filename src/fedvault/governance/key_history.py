@@ -4,8 +4,8 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from itertools import product
 
+from fedvault.client.queries.tasks import list_task_heads
 from fedvault.client.session import Session
-from fedvault.client.tasks import list_task_heads
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError
 from fedvault.formats.config import GROUPS, Config, Group, GroupKey
 from fedvault.formats.encoding import Tag, encode
@@ -13,9 +13,9 @@ from fedvault.formats.governance import MAX_CHANGE_COUNT, ApproveAuditors, Chang
 from fedvault.formats.key_records import KeyConfirmation, KeyConfirmationRecord
 from fedvault.formats.records import Record
 from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.ledger.auditor_access import list_admitted_auditors
-from fedvault.ledger.governance_changes import apply_changes, get_organization, get_public_keys
-from fedvault.ledger.governance_checks import MAX_PROPOSAL_BYTES
+from fedvault.ledger.proposals.auditor_access import list_admitted_auditors
+from fedvault.ledger.proposals.governance_changes import apply_changes, get_organization, get_public_keys
+from fedvault.ledger.proposals.governance_checks import MAX_PROPOSAL_BYTES
 from fedvault.remote.keyring import fetch_auditor_access, iterate_group_keys
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.task_history import fetch_finished_tasks

@@ -23,8 +23,8 @@ from fedvault.home.directory import Home, derive_public_key
 from fedvault.home.key_files import find_passphrase
 from fedvault.home.unused_validator_key import mark_validator_key_unused
 from fedvault.ledger.config_rules import check_name
-from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
-from fedvault.ledger.governance_changes import (
+from fedvault.ledger.proposals.governance import DISABLE_SUBMIT_KEY
+from fedvault.ledger.proposals.governance_changes import (
     AGGREGATOR_DECRYPTION_KEY_NAME,
     INSPECTOR_KEY_NAME,
     MONITOR_KEY_NAME,
@@ -33,7 +33,7 @@ from fedvault.ledger.governance_changes import (
     get_organization,
     map_registered_keys,
 )
-from fedvault.ledger.governance_checks import prove_possession
+from fedvault.ledger.proposals.governance_checks import prove_possession
 from fedvault.shards.keys import KEY_BYTES
 
 

@@ -25,15 +25,15 @@ from fedvault.governance.key_history import list_withheld_tasks
 from fedvault.governance.own_keys import load_admin_key
 from fedvault.governance.task_drafts import NewTask
 from fedvault.governance.validator_quorum import check_validator_quorum
-from fedvault.ledger.approvals import Approvals, Tally, count_approvals, list_named_readers
-from fedvault.ledger.auditor_access import list_key_losses
+from fedvault.ledger.access.refusals import ExitRefusalError
 from fedvault.ledger.config_rules import has_committee
-from fedvault.ledger.descriptions import describe_change
-from fedvault.ledger.fitted_thresholds import fit_thresholds, map_thresholds
-from fedvault.ledger.governance import MAX_PROPOSAL_ROUNDS, get_open_proposals
-from fedvault.ledger.governance_changes import apply_changes
-from fedvault.ledger.refusals import ExitRefusalError
-from fedvault.ledger.risks import list_added_risks, list_restorations, list_task_finishes
+from fedvault.ledger.proposals.approvals import Approvals, Tally, count_approvals, list_named_readers
+from fedvault.ledger.proposals.auditor_access import list_key_losses
+from fedvault.ledger.proposals.descriptions import describe_change
+from fedvault.ledger.proposals.fitted_thresholds import fit_thresholds, map_thresholds
+from fedvault.ledger.proposals.governance import MAX_PROPOSAL_ROUNDS, get_open_proposals
+from fedvault.ledger.proposals.governance_changes import apply_changes
+from fedvault.ledger.proposals.risks import list_added_risks, list_restorations, list_task_finishes
 from fedvault.remote.keyring import fetch_auditor_access
 from fedvault.remote.ledger_client import Head, LedgerClient
 

@@ -21,7 +21,7 @@ from fedvault.formats.masking import DEFAULT_DELTA_BITS
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.thresholds import compute_default_min_updates
 from fedvault.ledger.config_rules import check_name
-from fedvault.ledger.task_changes import map_default_weights
+from fedvault.ledger.proposals.task_changes import map_default_weights
 
 
 @dataclass(frozen=True)

@@ -5,8 +5,8 @@ The two have different fingerprints, so the ledger cannot connect them, and a pr
 
 from collections.abc import AsyncIterator, Sequence
 
-from fedvault.client.blob_reads import fetch_update
-from fedvault.client.ledger_reads import get_round_state, iterate_child_rounds
+from fedvault.client.downloads.blob_reads import fetch_update
+from fedvault.client.queries.ledger_reads import get_round_state, iterate_child_rounds
 from fedvault.client.session import Session
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.round_ids import DEFAULT_TASK

@@ -9,7 +9,7 @@ from fedvault.formats.config import Endpoint
 from fedvault.formats.governance import Change
 from fedvault.formats.requests import GetStatus, Status
 from fedvault.formats.thresholds import compute_quorum
-from fedvault.ledger.governance_changes import apply_changes
+from fedvault.ledger.proposals.governance_changes import apply_changes
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.remote.validators import RETRY_SECONDS

@@ -33,7 +33,7 @@ from fedvault.home.directory import (
 )
 from fedvault.home.unused_validator_key import mark_validator_key_unused
 from fedvault.ledger.config_rules import check_name, check_unique, list_endpoints
-from fedvault.ledger.governance_changes import INSPECTOR_KEY_NAME, get_public_keys
+from fedvault.ledger.proposals.governance_changes import INSPECTOR_KEY_NAME, get_public_keys
 from fedvault.runtime.files import populate_directory
 
 PUBLIC_FILE_NAME = "public.json"

@@ -27,7 +27,7 @@ from fedvault.integrations.updates import (
     convert_update,
 )
 from fedvault.ledger.heads import Head
-from fedvault.ledger.retractions import list_ancestor_rounds
+from fedvault.ledger.training.retractions import list_ancestor_rounds
 from fedvault.runtime.arguments import RoundNumber, check_arguments
 
 T = TypeVar("T")

@@ -18,9 +18,9 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.records import Record
 from fedvault.formats.state import State
 from fedvault.ledger import executor, proofs
+from fedvault.ledger.access.group_keys import put_group_keys
 from fedvault.ledger.config_rows import find_config, put_config_row
 from fedvault.ledger.executor import Snapshot, build_history_key
-from fedvault.ledger.group_keys import put_group_keys
 from fedvault.ledger.heads import ChainHead, create_head
 from fedvault.ledger.rules import apply_record
 from fedvault.ledger.store import LedgerStore

@@ -21,26 +21,23 @@ from fedvault.formats.repair import (
     TimedNodeLossRecord,
 )
 from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.ledger import (
-    auditor_access,
+from fedvault.ledger import restarts
+from fedvault.ledger.access import group_keys
+from fedvault.ledger.access.authorization import check_unfinished
+from fedvault.ledger.proposals import auditor_access, governance, notable_changes
+from fedvault.ledger.storage import node_states, repair
+from fedvault.ledger.training import (
     audits,
     decisions,
     evaluations,
     evidence,
-    governance,
-    group_keys,
     masked_rounds,
-    node_states,
-    notable_changes,
     recoveries,
-    repair,
-    restarts,
     revocations,
     rounds,
     tasks,
 )
-from fedvault.ledger.authorization import check_unfinished
-from fedvault.ledger.round_storage import end_outdated_rounds
+from fedvault.ledger.training.round_storage import end_outdated_rounds
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1.rules import VERSION_1_RULES
 from fedvault.ledger.v2.rules import VERSION_2_RULES

@@ -20,7 +20,7 @@ class Table(Enum):
     CLOSE_TIME = b"C"  # round: Unix time in ms
     ADAPTER = b"D"  # masked fingerprint, member: its `adapter_fingerprint`
     EVALUATION = b"E"  # round, member: EvaluationEntry
-    FIRST_USE = b"F"  # fingerprint, task: FingerprintEntry of any member; see `ledger.copies`
+    FIRST_USE = b"F"  # fingerprint, task: FingerprintEntry of any member; see `ledger.training.copies`
     MASKING = b"K"  # task and member: Masking of its latest update
     INVESTIGATION = b"I"  # round, member: (auditor, ledger index of its approval) pairs
     NOTABLE_CHANGE = b"L"  # kind, organization and task: NotableChange

@@ -25,11 +25,11 @@ from fedvault.formats.state import (
     State,
     TaskState,
 )
-from fedvault.ledger.authorization import check_unfinished
+from fedvault.ledger.access.authorization import check_unfinished
 from fedvault.ledger.config_rows import find_config, put_config_row
-from fedvault.ledger.masked_rows import put_masked_round_row
-from fedvault.ledger.round_keys import record_replaced_keys
 from fedvault.ledger.tables import PartialTables, Table, Tables, build_key
+from fedvault.ledger.training.masked_rows import put_masked_round_row
+from fedvault.ledger.training.round_keys import record_replaced_keys
 from fedvault.masking.rounds import open_masked_round
 
 

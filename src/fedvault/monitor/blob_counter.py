@@ -5,8 +5,8 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 
+from fedvault.client.queries.storage_status import get_storage_status
 from fedvault.client.session import Session
-from fedvault.client.storage_status import get_storage_status
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config
 from fedvault.monitor.observation import BlobCount

@@ -7,11 +7,15 @@ from msgspec.structs import replace
 from fedvault.client.results import Evidence
 from fedvault.formats.config import Config
 from fedvault.formats.round_ids import DEFAULT_TASK, describe_task, split_round_id
-from fedvault.ledger.former_readers import list_reading_members
-from fedvault.ledger.governance import get_open_proposals
-from fedvault.ledger.governance_changes import Organization
-from fedvault.ledger.inspector_changes import map_reading_inspectors
-from fedvault.ledger.notable_changes import iterate_new_readers, list_identity_changes, list_task_readers
+from fedvault.ledger.access.former_readers import list_reading_members
+from fedvault.ledger.proposals.governance import get_open_proposals
+from fedvault.ledger.proposals.governance_changes import Organization
+from fedvault.ledger.proposals.inspector_changes import map_reading_inspectors
+from fedvault.ledger.proposals.notable_changes import (
+    iterate_new_readers,
+    list_identity_changes,
+    list_task_readers,
+)
 from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.observation import Baseline, Observation
 from fedvault.monitor.server_detectors import REPLACED_KEY_FIX

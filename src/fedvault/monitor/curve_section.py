@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from itertools import groupby
 from xml.etree.ElementTree import Element
 
-from fedvault.client.curves import CurvePoint, compute_curves, describe_omissions
+from fedvault.client.queries.curves import CurvePoint, compute_curves, describe_omissions
 from fedvault.client.results import MetricsReport
 from fedvault.monitor.elements import Content, create_element, create_note, create_section, format_commands
 from fedvault.monitor.round_sections import UNKNOWN_TEXT

@@ -8,11 +8,12 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple, TypeVar
 
-from fedvault.client import ledger_reads, results
-from fedvault.client.audit_results import list_audits
+from fedvault.client import results
 from fedvault.client.evaluations import list_metrics
-from fedvault.client.releases import fetch_tags
-from fedvault.client.tasks import list_task_heads
+from fedvault.client.queries import ledger_reads
+from fedvault.client.queries.audit_results import list_audits
+from fedvault.client.queries.releases import fetch_tags
+from fedvault.client.queries.tasks import list_task_heads
 from fedvault.errors import FedvaultError
 from fedvault.formats.audits import MAX_QUERIED_ROUNDS
 from fedvault.formats.governance import ApprovalRecord, ProposalRecord

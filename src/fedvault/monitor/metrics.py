@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping
 from prometheus_client import generate_latest
 from prometheus_client.core import Metric
 
-from fedvault.client.storage_forecast import SECONDS_PER_DAY, StorageForecast
+from fedvault.client.queries.storage_forecast import SECONDS_PER_DAY, StorageForecast
 from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.monitor.conditions import Condition
 from fedvault.monitor.detection import assess_observation

@@ -7,15 +7,15 @@ from statistics import median_high
 from typing import TypeVar
 
 from fedvault.client import results
-from fedvault.client.storage_forecast import StorageForecast
-from fedvault.client.storage_status import StorageStatus
-from fedvault.client.tasks import TaskSummary
+from fedvault.client.queries.storage_forecast import StorageForecast
+from fedvault.client.queries.storage_status import StorageStatus
+from fedvault.client.queries.tasks import TaskSummary
 from fedvault.formats.config import Config
 from fedvault.formats.notable_changes import ChangeKind, NotableChange
 from fedvault.formats.records import Record
 from fedvault.formats.thresholds import compute_fault_limit
-from fedvault.ledger.ancestry import Ancestry
-from fedvault.ledger.refusals import RefusalCause
+from fedvault.ledger.access.refusals import RefusalCause
+from fedvault.ledger.training.ancestry import Ancestry
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.status_probes import Probe
 

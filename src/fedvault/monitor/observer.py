@@ -10,13 +10,13 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import TypeVar
 
+from fedvault.client.queries.storage_forecast import TOO_FEW_REPORTS_MESSAGE, DemandReader, forecast_storage
 from fedvault.client.session import Session
-from fedvault.client.storage_forecast import TOO_FEW_REPORTS_MESSAGE, DemandReader, forecast_storage
 from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import MAX_WAIT_MS, ProbeOwnServers
 from fedvault.formats.thresholds import compute_fault_limit
-from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, RefusalCause
+from fedvault.ledger.access.refusals import UNCONFIRMED_REFUSAL, RefusalCause
 from fedvault.monitor.acknowledgement import read_acknowledgement
 from fedvault.monitor.blob_counter import BlobCounter
 from fedvault.monitor.history import History, fetch_optional

@@ -9,7 +9,7 @@ from fedvault.formats.governance import ApprovalRecord, ProposalRecord, RollBack
 from fedvault.formats.plans import format_plan
 from fedvault.formats.records import get_record_kind
 from fedvault.formats.round_records import ExclusionRecord, FailureRecord, ModelRecord
-from fedvault.ledger.retractions import find_rollback_index
+from fedvault.ledger.training.retractions import find_rollback_index
 from fedvault.monitor.change_detectors import describe_evidence
 from fedvault.monitor.elements import (
     Content,

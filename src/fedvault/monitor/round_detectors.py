@@ -7,8 +7,8 @@ from fedvault.client import results
 from fedvault.formats.audits import MAX_QUERIED_ROUNDS
 from fedvault.formats.config import Config
 from fedvault.formats.round_ids import split_round_id
-from fedvault.ledger.audits import get_auditor_keys, list_open_disputes
-from fedvault.ledger.rounds import find_missing_members
+from fedvault.ledger.training.audits import get_auditor_keys, list_open_disputes
+from fedvault.ledger.training.rounds import find_missing_members
 from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.observation import Observation, TaskObservation
 from fedvault.monitor.observer import MISSED_ROUND_COUNT

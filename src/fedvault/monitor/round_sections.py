@@ -4,11 +4,11 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from xml.etree.ElementTree import Element
 
+from fedvault.client.queries.tasks import TaskSummary
 from fedvault.client.results import Round
-from fedvault.client.tasks import TaskSummary
 from fedvault.formats.state import AFTER_LAST_ROUND, RollbackEntry
-from fedvault.ledger.audits import list_open_disputes
-from fedvault.ledger.retractions import find_rollback_index
+from fedvault.ledger.training.audits import list_open_disputes
+from fedvault.ledger.training.retractions import find_rollback_index
 from fedvault.monitor.elements import (
     Content,
     create_badge,

@@ -4,11 +4,11 @@ from collections.abc import Iterator
 
 from rich.filesize import decimal
 
-from fedvault.client.storage_forecast import describe_forecast
+from fedvault.client.queries.storage_forecast import describe_forecast
 from fedvault.formats.config import Config
 from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
-from fedvault.ledger.placement import select_nodes
-from fedvault.ledger.refusals import RefusalCause
+from fedvault.ledger.access.refusals import RefusalCause
+from fedvault.ledger.storage.placement import select_nodes
 from fedvault.monitor.conditions import Condition, Finding
 from fedvault.monitor.observation import Observation, TaskObservation
 from fedvault.network.pool import UnexpectedServerKeyError

@@ -5,11 +5,11 @@ from xml.etree.ElementTree import Element
 
 from rich.filesize import decimal
 
+from fedvault.client.queries.storage_forecast import describe_forecast
 from fedvault.client.results import Evidence
-from fedvault.client.storage_forecast import describe_forecast
 from fedvault.formats.round_ids import describe_task
-from fedvault.ledger.descriptions import describe_update_readers
 from fedvault.ledger.heads import Head
+from fedvault.ledger.proposals.descriptions import describe_update_readers
 from fedvault.monitor.change_detectors import describe_evidence
 from fedvault.monitor.elements import (
     Content,

@@ -6,7 +6,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.state import BlobEntry
-from fedvault.ledger.authorization import check_unfinished
+from fedvault.ledger.access.authorization import check_unfinished
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import set_stage, start_tasks
 from fedvault.shards.errors import describe_blob

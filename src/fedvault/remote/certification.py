@@ -6,7 +6,7 @@ from fedvault.formats.blobs import Receipt
 from fedvault.formats.blocks import RecordProof
 from fedvault.formats.records import Record
 from fedvault.formats.statements import SignedStatement
-from fedvault.ledger.authorization import check_sender, check_statement
+from fedvault.ledger.access.authorization import check_sender, check_statement
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.shard_writer import Upload
 from fedvault.runtime.tasks import set_stage, wait_for_first

@@ -12,7 +12,7 @@ from fedvault.formats.key_records import MAX_SHARE_COUNT, SecretShare, SecretSha
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import ModelReference
-from fedvault.ledger.readers import list_recipients_by_round
+from fedvault.ledger.access.readers import list_recipients_by_round
 from fedvault.remote.keyring import (
     Keyring,
     fetch_group_key,

@@ -16,9 +16,9 @@ from fedvault.formats.requests import GroupKeyQuery
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.statements import Statement, StoredModel
 from fedvault.home.directory import Home
-from fedvault.ledger.auditor_access import select_approved_auditors
-from fedvault.ledger.group_keys import MAX_ROW_SECRETS
-from fedvault.ledger.readers import list_recipients_by_round
+from fedvault.ledger.access.group_keys import MAX_ROW_SECRETS
+from fedvault.ledger.access.readers import list_recipients_by_round
+from fedvault.ledger.proposals.auditor_access import select_approved_auditors
 from fedvault.remote.ledger_client import Head, LedgerClient
 from fedvault.runtime.tasks import set_stage
 from fedvault.shards import keys

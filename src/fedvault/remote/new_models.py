@@ -14,7 +14,7 @@ from fedvault.formats.genesis import Genesis
 from fedvault.formats.model_requests import GetModelTable, ModelTable, ReadModelSlice
 from fedvault.formats.round_ids import RoundId
 from fedvault.formats.statements import StoredModel
-from fedvault.ledger.authorization import check_aggregator_signatures
+from fedvault.ledger.access.authorization import check_aggregator_signatures
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.payload_drafts import PayloadDraft

@@ -12,10 +12,10 @@ from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, Unav
 from fedvault.formats.blobs import MODEL_MEMBER, Blob, Receipt, ReceiptClaim, list_holders
 from fedvault.formats.config import Config, StorageNode, StorageParameters
 from fedvault.formats.round_ids import RoundId
-from fedvault.ledger.authorization import check_receipt
-from fedvault.ledger.model_holders import CANDIDATES_PER_SHARD, prefer_fast_links, rank_model_nodes
-from fedvault.ledger.placement import count_by_owner, rank_update_nodes, select_nodes
-from fedvault.ledger.repairers import list_former_readers
+from fedvault.ledger.access.authorization import check_receipt
+from fedvault.ledger.storage.model_holders import CANDIDATES_PER_SHARD, prefer_fast_links, rank_model_nodes
+from fedvault.ledger.storage.placement import count_by_owner, rank_update_nodes, select_nodes
+from fedvault.ledger.storage.repairers import list_former_readers
 from fedvault.network.sockets import parse_address
 from fedvault.remote.holder_probes import probe_holder
 from fedvault.remote.ledger_client import Head

@@ -13,7 +13,7 @@ from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, Unav
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.requests import compute_reply_limit
 from fedvault.formats.thresholds import compute_fault_limit, compute_quorum
-from fedvault.ledger.refusals import (
+from fedvault.ledger.access.refusals import (
     UNCONFIRMED_REFUSAL,
     ExitRefusalError,
     RefusalCause,

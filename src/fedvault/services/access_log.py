@@ -20,7 +20,7 @@ from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.config import Config, Identity
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.storage_requests import ReadForRebuild, RebuildShard
-from fedvault.ledger.governance_changes import get_public_keys
+from fedvault.ledger.proposals.governance_changes import get_public_keys
 from fedvault.network.callbacks import run_callback
 from fedvault.network.server import Call, Reply, Server
 from fedvault.runtime.log_writer import is_log_failing

@@ -13,7 +13,7 @@ from typing import Any, TypeAlias
 
 from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.home.directory import ServerHome
-from fedvault.ledger.governance_changes import get_endpoints
+from fedvault.ledger.proposals.governance_changes import get_endpoints
 from fedvault.runtime.loop import run_event_loop, stop_process
 from fedvault.services.lifecycle import ServiceOptions
 

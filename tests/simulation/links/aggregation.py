@@ -27,7 +27,7 @@ from fedvault.errors import UnavailableError
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.blobs import Code
 from fedvault.formats.masking import PROJECTION_BYTES
-from fedvault.ledger.placement import rank_nodes, rank_update_nodes, select_nodes
+from fedvault.ledger.storage.placement import rank_nodes, rank_update_nodes, select_nodes
 from fedvault.remote.transfers import TIMER_RESOLUTION_SECONDS, Transfers
 from fedvault.runtime.tasks import gather_all, open_task_group, wait_at_most
 from fedvault.services.aggregator.worker_reads import EARLY_HEDGE_DELAY_SECONDS, split_runs

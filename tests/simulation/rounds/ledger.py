@@ -9,7 +9,7 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import AbsenceRecord
 from fedvault.formats.spec import AdapterSpec, TensorSpec, build_payload_header
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.rounds import is_round_complete
+from fedvault.ledger.training.rounds import is_round_complete
 from tests.simulation.rounds.network import Link
 from tests.simulation.rounds.runtime import Process, sleep
 from tests.support.consortium import Consortium, create_genesis, create_member

@@ -12,8 +12,10 @@ from fedvault.coordination.tally import Agreement, Tally
 from fedvault.formats.config import LEDGER_VERSION
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import ExclusionRecord
-from fedvault.ledger import authorization, decisions, evidence, rules
-from fedvault.ledger.model_holders import rank_model_nodes
+from fedvault.ledger import rules
+from fedvault.ledger.access import authorization
+from fedvault.ledger.storage.model_holders import rank_model_nodes
+from fedvault.ledger.training import decisions, evidence
 from fedvault.ledger.transition import Transition
 from fedvault.transfers.model_routes import ModelRoutes
 from fedvault.transfers.scheduler import Job, Scheduler

@@ -14,7 +14,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats import governance
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import GetModelTable, ReadModelShard, ReadModelSlice
-from fedvault.ledger.authorization import is_signed_by_aggregator
+from fedvault.ledger.access.authorization import is_signed_by_aggregator
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks
 from fedvault.services import read_limits
 from fedvault.services.aggregator import distribution, model_spool

@@ -12,8 +12,8 @@ from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.governance import AnnulRevocation, EraseUpdate, RollBack
 from fedvault.formats.storage_requests import BlobName, ScanBlobs
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.health import scan_blobs
-from fedvault.ledger.retractions import get_annulment_prefix
+from fedvault.ledger.storage.health import scan_blobs
+from fedvault.ledger.training.retractions import get_annulment_prefix
 from tests.support import independent_verifier
 from tests.support.bundles import AuditedConsortium, export_bundle, read_ledger_files, write_ledger_files
 from tests.support.erasures import list_erasures

@@ -7,12 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.audit.verify import verify_export
-from fedvault.client import ledger_reads, results
+from fedvault.client import results
+from fedvault.client.queries import ledger_reads
 from fedvault.errors import RefusedError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import AnnulRevocation, RollBack
 from fedvault.formats.round_records import RevocationRecord
-from fedvault.ledger.retractions import get_annulment_prefix, iterate_revocations
+from fedvault.ledger.training.retractions import get_annulment_prefix, iterate_revocations
 from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.bundles import AuditedConsortium
 from tests.support.consortium import get_key

@@ -15,7 +15,7 @@ from fedvault.formats.blobs import SEGMENT_ELEMENTS, PayloadShape
 from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import SetTaskState
 from fedvault.formats.round_records import ExclusionRecord
-from fedvault.ledger.rounds import create_exclusion_claim
+from fedvault.ledger.training.rounds import create_exclusion_claim
 from tests.support.bundles import AuditedConsortium, create_spec
 from tests.support.governance import commit_changes
 

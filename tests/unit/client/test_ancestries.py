@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedvault.client.ancestries import AncestryReader
+from fedvault.client.queries.ancestries import AncestryReader
 from fedvault.formats.requests import RunQuery
 from fedvault.services.validator import model_lookup
 from fedvault.services.validator.queries import LedgerQueries

@@ -7,8 +7,8 @@ import pytest
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.blobs import Receipt, ReceiptClaim
 from fedvault.formats.encoding import Tag
-from fedvault.ledger.authorization import check_receipts
-from fedvault.ledger.placement import rank_update_nodes
+from fedvault.ledger.access.authorization import check_receipts
+from fedvault.ledger.storage.placement import rank_update_nodes
 from fedvault.remote.certification import UPLOAD_STAGE, certify_blob
 from fedvault.remote.shard_writer import Upload
 from fedvault.remote.transfers import Transfers

@@ -5,7 +5,7 @@ import sys
 import pytest
 
 from fedvault.cli.commands.metrics import format_curve
-from fedvault.client.curves import MAX_CURVE_COUNT, CurvePoint, compute_curves, describe_omissions
+from fedvault.client.queries.curves import MAX_CURVE_COUNT, CurvePoint, compute_curves, describe_omissions
 from fedvault.client.results import MetricsReport
 
 MAX_FLOAT = sys.float_info.max

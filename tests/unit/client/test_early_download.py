@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from fedvault.client import blob_reads, early_downloads
+from fedvault.client.downloads import blob_reads, early_downloads
 from tests.support.consortium import Consortium
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 

@@ -3,7 +3,7 @@
 import pytest
 
 from fedvault.errors import RefusedError
-from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, ExitRefusalError, RefusalCause, describe_exit
+from fedvault.ledger.access.refusals import UNCONFIRMED_REFUSAL, ExitRefusalError, RefusalCause, describe_exit
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.validators import ValidatorPool
 from tests.support.consortium import create_genesis, get_key

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedvault.client import model_cache
+from fedvault.client.downloads import model_cache
 from fedvault.formats.blobs import PayloadShape
 from fedvault.runtime.buffers import BufferPool
 from fedvault.shards.fingerprints import compute_fingerprint

@@ -5,9 +5,9 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from fedvault.client.ledger_reads import list_records
+from fedvault.client.queries.ledger_reads import list_records
 from fedvault.errors import RefusedError, UnavailableError
-from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, RefusalCause
+from fedvault.ledger.access.refusals import UNCONFIRMED_REFUSAL, RefusalCause
 from fedvault.runtime.loop import run_event_loop
 from tests.support.consortium import create_genesis
 

@@ -5,8 +5,9 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from fedvault.client import blob_reads, upgraded_updates
+from fedvault.client.downloads import blob_reads
 from fedvault.client.results import Update
+from fedvault.client.submitting import upgraded_updates
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blobs import SEGMENT_ELEMENTS, BlobHeader, Code, PayloadShape
 from fedvault.formats.round_ids import DEFAULT_TASK

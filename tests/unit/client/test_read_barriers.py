@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats import requests
 from fedvault.ledger import prover
-from fedvault.ledger.refusals import RefusalCause
+from fedvault.ledger.access.refusals import RefusalCause
 from fedvault.remote.ledger_client import HEDGE_SECONDS, PROOF_HEDGE_SECONDS, LedgerClient
 from fedvault.remote.validators import LONG_POLL_MS
 from fedvault.runtime.tasks import run_with_timeout

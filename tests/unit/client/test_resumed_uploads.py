@@ -15,7 +15,7 @@ from fedvault.remote.shard_writer import Upload
 from fedvault.remote.stored_shards import GRACE_SECONDS, confirm_shards
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import gather_all
-from fedvault.services.storage.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
+from fedvault.services.storage.ingest.uploads import MAX_UNCERTIFIED_SHARDS_PER_MEMBER
 from fedvault.transfers.scheduler import UPLOAD
 from tests.support.consortium import Consortium
 from tests.support.pools import UnmeasuredPool

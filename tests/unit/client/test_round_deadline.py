@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedvault.client import ledger_reads
+from fedvault.client.queries import ledger_reads
 from fedvault.errors import UnavailableError
 from fedvault.formats.requests import Status
 from tests.support.consortium import Consortium

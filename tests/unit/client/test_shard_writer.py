@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.config import FormerReader
-from fedvault.ledger.model_holders import rank_model_nodes
-from fedvault.ledger.placement import rank_update_nodes
+from fedvault.ledger.storage.model_holders import rank_model_nodes
+from fedvault.ledger.storage.placement import rank_update_nodes
 from fedvault.remote import shard_writer
 from tests.support.consortium import Consortium
 from tests.support.uploader import Uploader, add_nodes, create_config

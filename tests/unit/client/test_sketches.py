@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedvault.client.sketches import compute_radius_factor
+from fedvault.client.submitting.sketches import compute_radius_factor
 
 
 def compute_factor(change):

@@ -7,18 +7,18 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from fedvault.client.storage_forecast import (
+from fedvault.client.queries.storage_forecast import (
     TaskDemand,
     compute_forecast,
     describe_forecast,
     estimate_demand,
     read_node_rooms,
 )
-from fedvault.client.store_capacity import compute_store_room
+from fedvault.client.queries.store_capacity import compute_store_room
 from fedvault.formats.blobs import Code
 from fedvault.formats.governance import SetTaskState
 from fedvault.formats.requests import RoundUsage, Status, UsageQuery
-from fedvault.ledger.placement import rank_update_nodes, select_nodes
+from fedvault.ledger.storage.placement import rank_update_nodes, select_nodes
 from fedvault.remote.status_probes import Probe, list_servers
 from fedvault.services.validator.round_pages import read_usage
 from tests.support.consortium import create_member

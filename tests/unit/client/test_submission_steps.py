@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from fedvault.client.submission_steps import (
+from fedvault.client.submitting.submission_steps import (
     Step,
     SubmissionState,
     Wait,

@@ -10,8 +10,8 @@ import pytest
 
 from fedvault.audit.online.ledger_files import fetch_round_end
 from fedvault.audit.online.live import LiveCluster
-from fedvault.client.ledger_reads import fetch_revocations
-from fedvault.client.replays import check_version_1_use
+from fedvault.client.queries.ledger_reads import fetch_revocations
+from fedvault.client.submitting.replays import check_version_1_use
 from fedvault.formats.blobs import Blob, BlobHeader, Code, ReceiptClaim
 from fedvault.formats.repair import EmptyStartRecord
 from fedvault.remote.blob_lookup import find_certified
@@ -20,7 +20,7 @@ from fedvault.remote.validators import ValidatorPool
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.storage.follower import LedgerFollower
 from fedvault.services.storage.freshness import ReplicaFreshness
-from fedvault.services.storage.move_admission import MoveAdmission
+from fedvault.services.storage.repair.move_admission import MoveAdmission
 from tests.support.consortium import create_genesis
 from tests.support.pools import UnmeasuredPool
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time

@@ -12,7 +12,7 @@ from fedvault.formats.blocks import Header
 from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import AddMember, SetParameters
 from fedvault.home.unused_validator_key import mark_validator_key_used
-from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, RefusalCause
+from fedvault.ledger.access.refusals import UNCONFIRMED_REFUSAL, RefusalCause
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.validator import epoch_offers
 from fedvault.services.validator.data_directory import write_recovery_request

@@ -28,7 +28,7 @@ from fedvault.consensus.settings import (
 )
 from fedvault.formats.encoding import Tag
 from fedvault.formats.round_records import CloseRecord
-from fedvault.ledger.repair import select_new_holder
+from fedvault.ledger.storage.repair import select_new_holder
 from tests.support.repair import create_move, create_relocation_record, create_state_record, get_entry
 from tests.support.replica_harness import ReplicaHarness
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fedvault.errors import InvalidInputError
 from fedvault.founding.planning import choose_aggregators, choose_storage, compute_tolerances
 from fedvault.founding.settings import StorageSettings, override_privacy
-from fedvault.ledger.placement import select_nodes
+from fedvault.ledger.storage.placement import select_nodes
 from fedvault.local_cluster.creation import create_default_settings
 from tests.support.consortium import create_genesis, create_member
 

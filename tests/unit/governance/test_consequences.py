@@ -12,7 +12,7 @@ from fedvault.formats.governance import Redundancy, SetState
 from fedvault.governance.consequences import add_accepted_risks
 from fedvault.governance.drafts import parse_parameters
 from fedvault.governance.proposals import add_threshold_changes
-from fedvault.ledger.governance_changes import apply_changes
+from fedvault.ledger.proposals.governance_changes import apply_changes
 from tests.support.consortium import create_genesis
 
 

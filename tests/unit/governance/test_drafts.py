@@ -13,8 +13,8 @@ from fedvault.formats.config import Endpoint, Inspector, Task, TaskParticipant
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.governance.drafts import parse_parameters
 from fedvault.governance.proposals import add_threshold_changes
-from fedvault.ledger.descriptions import describe_change
-from fedvault.ledger.governance_changes import apply_changes
+from fedvault.ledger.proposals.descriptions import describe_change
+from fedvault.ledger.proposals.governance_changes import apply_changes
 from tests.support.consortium import create_genesis, create_member
 from tests.support.governance import create_auditor
 

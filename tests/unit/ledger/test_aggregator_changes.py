@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
-from fedvault.ledger.governance_checks import prove_possession
+from fedvault.ledger.proposals.governance_checks import prove_possession
 from tests.support.consortium import create_member, get_key
 from tests.support.ledger_scenario import Scenario
 

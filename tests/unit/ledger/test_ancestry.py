@@ -7,7 +7,7 @@ import pytest
 from fedvault.formats.audits import Dispute
 from fedvault.formats.round_ids import TaskRound
 from fedvault.formats.state import RevocationEntry, RollbackEntry, RoundState, State
-from fedvault.ledger.ancestry import MAX_DESCRIBED_INPUTS, iterate_revoked_inputs, trace_ancestry
+from fedvault.ledger.training.ancestry import MAX_DESCRIBED_INPUTS, iterate_revoked_inputs, trace_ancestry
 
 FINGERPRINT = bytes(32)
 UPDATE = ("north", FINGERPRINT)

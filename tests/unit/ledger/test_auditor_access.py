@@ -9,9 +9,9 @@ from fedvault.formats.config import KeyId, WrappedSecret
 from fedvault.formats.key_records import SecretShare
 from fedvault.formats.round_ids import TaskRound
 from fedvault.formats.v2 import Version3UpgradeRecord
-from fedvault.ledger.governance_changes import get_organization
-from fedvault.ledger.group_keys import MAX_ROW_SECRETS
-from fedvault.ledger.key_replacements import list_key_replacements
+from fedvault.ledger.access.group_keys import MAX_ROW_SECRETS
+from fedvault.ledger.proposals.governance_changes import get_organization
+from fedvault.ledger.proposals.key_replacements import list_key_replacements
 from fedvault.ledger.transition import DuplicateRecordError
 from fedvault.remote.keyring import fetch_group_key
 from tests.support.consortium import create_digest, create_encryption_key, create_member, get_key

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedvault.formats.audits import AuditsQuery, Dispute
 from fedvault.formats.governance import AddAuditor, DismissDispute, Restoration, RollBack, SetState, TagModel
 from fedvault.formats.round_ids import TaskRound
-from fedvault.ledger.audits import get_rollback_prefix, list_model_disputes, list_open_disputes
+from fedvault.ledger.training.audits import get_rollback_prefix, list_model_disputes, list_open_disputes
 from fedvault.services.validator.round_pages import read_audits
 from tests.support.audits import create_audit
 from tests.support.consortium import create_digest

@@ -5,8 +5,8 @@ from unittest import mock
 
 import pytest
 
-from fedvault.ledger.copies import check_no_copy
 from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.training.copies import check_no_copy
 from fedvault.services.validator.ledger_database import LedgerDatabase
 from tests.support.consortium import Consortium, create_digest
 from tests.support.memory_store import MemoryStore

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats import governance as formats
 from fedvault.formats.config import TaskParticipant
-from fedvault.ledger.approvals import count_approvals
-from fedvault.ledger.auditor_access import list_key_losses
-from fedvault.ledger.governance_changes import apply_changes
+from fedvault.ledger.proposals.approvals import count_approvals
+from fedvault.ledger.proposals.auditor_access import list_key_losses
+from fedvault.ledger.proposals.governance_changes import apply_changes
 from tests.support.consortium import create_encryption_key, create_member, get_key
 from tests.support.governance import build_task_creation, create_auditor
 from tests.support.ledger_scenario import Scenario

@@ -8,7 +8,7 @@ from fedvault.formats import governance as formats
 from fedvault.formats.blobs import Code
 from fedvault.governance.consequences import add_accepted_risks
 from fedvault.governance.task_drafts import list_participants
-from fedvault.ledger.task_changes import list_trainer_weights
+from fedvault.ledger.proposals.task_changes import list_trainer_weights
 from tests.support import governance as builders
 from tests.support.consortium import create_member
 from tests.support.ledger_scenario import Scenario

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.governance import AnnulRevocation, EraseUpdate, RevokeUpdate, RollBack
-from fedvault.ledger.erasures import select_further_inputs
+from fedvault.ledger.training.erasures import select_further_inputs
 from tests.support.consortium import create_digest
 from tests.support.erasures import list_erasures
 from tests.support.ledger_scenario import Scenario

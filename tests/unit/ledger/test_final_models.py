@@ -6,8 +6,8 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.state import ModelReference
-from fedvault.ledger.retractions import find_rollback_index
-from fedvault.ledger.risks import list_restorations
+from fedvault.ledger.proposals.risks import list_restorations
+from fedvault.ledger.training.retractions import find_rollback_index
 from tests.support.consortium import create_digest
 from tests.support.governance import build_task_creation
 from tests.support.ledger_scenario import Scenario

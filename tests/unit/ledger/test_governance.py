@@ -10,13 +10,13 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import NodeStateChange, NodeStateRecord
 from fedvault.formats.state import ModelReference
 from fedvault.ledger import budgets
-from fedvault.ledger.governance import (
+from fedvault.ledger.proposals.governance import (
     DISABLE_SUBMIT_KEY,
     MAX_OPEN_PROPOSALS_PER_MEMBER,
     MAX_PROPOSAL_ROUNDS,
     get_open_proposals,
 )
-from fedvault.ledger.governance_changes import get_organization, get_public_keys
+from fedvault.ledger.proposals.governance_changes import get_organization, get_public_keys
 from fedvault.ledger.transition import DuplicateRecordError
 from tests.support import governance as builders
 from tests.support.consortium import create_digest, create_member, get_key

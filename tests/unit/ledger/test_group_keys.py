@@ -12,8 +12,8 @@ from fedvault.formats import v1
 from fedvault.formats.config import DEFAULT_TASK, GROUPS, ROUND_KEY_COUNT, GroupKey, KeyId, WrappedSecret
 from fedvault.formats.encoding import encode
 from fedvault.formats.key_records import SecretShare
+from fedvault.ledger.access.group_keys import build_group_key_row
 from fedvault.ledger.budgets import KEY_ROTATIONS
-from fedvault.ledger.group_keys import build_group_key_row
 from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.consortium import create_digest, create_member
 from tests.support.governance import create_auditor

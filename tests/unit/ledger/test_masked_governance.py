@@ -11,11 +11,11 @@ from fedvault.formats import governance as formats
 from fedvault.formats.config import Endpoint, Inspector
 from fedvault.formats.round_ids import TaskRound
 from fedvault.governance.proposals import add_threshold_changes
-from fedvault.ledger.approvals import count_approvals
-from fedvault.ledger.governance_changes import apply_changes
-from fedvault.ledger.inspector_changes import map_reading_inspectors
-from fedvault.ledger.investigations import list_investigators
-from fedvault.ledger.risks import compute_exposure, list_added_risks
+from fedvault.ledger.proposals.approvals import count_approvals
+from fedvault.ledger.proposals.governance_changes import apply_changes
+from fedvault.ledger.proposals.inspector_changes import map_reading_inspectors
+from fedvault.ledger.proposals.investigations import list_investigators
+from fedvault.ledger.proposals.risks import compute_exposure, list_added_risks
 from tests.support.consortium import (
     MASKABLE_COLUMN_COUNT,
     create_encryption_key,

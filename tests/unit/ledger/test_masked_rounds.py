@@ -12,7 +12,7 @@ from fedvault.formats.masking import RoundNorms
 from fedvault.formats.records import get_record_kind
 from fedvault.formats.round_records import MaskedModelRecord, MaskedUpdateRecord, ModelRecord, UpdateRecord
 from fedvault.formats.statements import Exclusion, MaskedMethod, MemberSignature
-from fedvault.ledger.masked_rows import find_masked_round
+from fedvault.ledger.training.masked_rows import find_masked_round
 from fedvault.masking.seeds import hash_seeds
 from tests.support.consortium import create_digest, create_seeds
 from tests.support.governance import build_task_creation

@@ -8,8 +8,8 @@ from msgspec.structs import astuple, replace
 from fedvault.formats.blobs import list_holders
 from fedvault.formats.encoding import Tag
 from fedvault.formats.statements import ApprovedManifest, PublishedManifest
-from fedvault.ledger.model_holders import ModelHolders, rank_model_nodes
-from fedvault.ledger.placement import count_by_owner, select_nodes
+from fedvault.ledger.storage.model_holders import ModelHolders, rank_model_nodes
+from fedvault.ledger.storage.placement import count_by_owner, select_nodes
 from tests.support.closed_round import ClosedRound
 from tests.support.uploader import Uploader, add_nodes
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.formats.blobs import Code
-from fedvault.ledger.placement import count_by_owner, rank_nodes, rank_update_nodes, select_nodes
+from fedvault.ledger.storage.placement import count_by_owner, rank_nodes, rank_update_nodes, select_nodes
 from tests.support.consortium import create_genesis
 
 BLOB_COUNT = 2000

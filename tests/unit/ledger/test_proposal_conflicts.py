@@ -9,8 +9,8 @@ from fedvault.formats.blobs import Code
 from fedvault.formats.config import TaskParticipant
 from fedvault.formats.encoding import Tag
 from fedvault.governance.proposals import add_threshold_changes
-from fedvault.ledger.audits import get_rollback_prefix
 from fedvault.ledger.chain import Ledger
+from fedvault.ledger.training.audits import get_rollback_prefix
 from tests.support.audits import create_audit
 from tests.support.consortium import create_digest, create_member, get_key
 from tests.support.governance import build_task_creation

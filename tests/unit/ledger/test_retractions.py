@@ -7,7 +7,7 @@ import pytest
 from fedvault.errors import RefusedError
 from fedvault.formats.governance import AnnulRevocation, RollBack, SetTaskState
 from fedvault.formats.state import RollbackEntry
-from fedvault.ledger.retractions import find_rollback_index
+from fedvault.ledger.training.retractions import find_rollback_index
 from tests.support.consortium import create_digest
 from tests.support.ledger_scenario import Scenario
 

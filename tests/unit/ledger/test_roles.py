@@ -8,8 +8,8 @@ from fedvault.formats import governance as formats
 from fedvault.formats.config import GROUPS, MEMBER_ROLES, Member
 from fedvault.formats.encoding import Tag, decode, encode
 from fedvault.formats.repair import NodeStateChange, NodeStateRecord
-from fedvault.ledger.governance_checks import prove_possession
-from fedvault.ledger.readers import list_reader_keys
+from fedvault.ledger.access.readers import list_reader_keys
+from fedvault.ledger.proposals.governance_checks import prove_possession
 from fedvault.ledger.restarts import create_restart_record
 from tests.support import governance as builders
 from tests.support.consortium import create_digest, create_encryption_key, create_member, get_key

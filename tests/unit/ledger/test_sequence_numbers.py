@@ -3,7 +3,7 @@
 import pytest
 
 from fedvault.errors import RefusedError
-from fedvault.ledger.governance import DISABLE_SUBMIT_KEY
+from fedvault.ledger.proposals.governance import DISABLE_SUBMIT_KEY
 from tests.support import governance, repair
 from tests.support.consortium import Consortium
 

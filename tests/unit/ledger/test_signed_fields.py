@@ -11,10 +11,10 @@ from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRe
 from fedvault.formats.statements import AttestedManifest, Exclusion
 from fedvault.ledger import chain
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.evidence import create_evidence
 from fedvault.ledger.executor import apply_block
-from fedvault.ledger.round_keys import MAX_KEYS_PER_ROUND
 from fedvault.ledger.tables import PartialTables
+from fedvault.ledger.training.evidence import create_evidence
+from fedvault.ledger.training.round_keys import MAX_KEYS_PER_ROUND
 from tests.support.consortium import Consortium, get_key
 from tests.support.governance import build_key_edit, create_edit, create_key_rotation
 from tests.support.memory_store import MemoryStore

@@ -18,7 +18,7 @@ from fedvault.formats.spec import TensorSpec
 from fedvault.ledger.budgets import GOVERNANCE_BYTES
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.proofs import verify_state
-from fedvault.ledger.task_changes import MAX_TASK_COUNT
+from fedvault.ledger.proposals.task_changes import MAX_TASK_COUNT
 from fedvault.ledger.transition import find_finished_task
 from tests.support.consortium import create_digest
 from tests.support.governance import TASK_SPEC, build_task_creation, create_auditor

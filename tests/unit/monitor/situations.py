@@ -6,14 +6,14 @@ from dataclasses import replace
 import msgspec
 
 from fedvault.client import results
-from fedvault.client.storage_forecast import StorageForecast
-from fedvault.client.storage_status import NodeStatus, RepairStatus, StorageStatus
+from fedvault.client.queries.storage_forecast import StorageForecast
+from fedvault.client.queries.storage_status import NodeStatus, RepairStatus, StorageStatus
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.audits import READABLE_EXCLUSION_PREFIX
 from fedvault.formats.governance import AddAuditor, SetWeight
 from fedvault.formats.requests import Status
-from fedvault.ledger.ancestry import Ancestry, RevokedInput
-from fedvault.ledger.refusals import RefusalCause
+from fedvault.ledger.access.refusals import RefusalCause
+from fedvault.ledger.training.ancestry import Ancestry, RevokedInput
 from fedvault.monitor.conditions import Condition
 from fedvault.monitor.observation import (
     Baseline,

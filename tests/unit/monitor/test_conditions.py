@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from fedvault.formats.governance import AddAuditor, SetAggregators, SetState, SetTaskState
-from fedvault.ledger.refusals import RefusalCause
+from fedvault.ledger.access.refusals import RefusalCause
 from fedvault.monitor.conditions import Condition
 from fedvault.monitor.detection import DETECTORS, assess_observation
 from fedvault.monitor.observation import Baseline, compute_validator_median

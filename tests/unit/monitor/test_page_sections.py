@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from fedvault.client import results
-from fedvault.client.storage_status import RepairStatus
+from fedvault.client.queries.storage_status import RepairStatus
 from fedvault.formats.round_records import FailureRecord
 from fedvault.monitor.curve_section import render_curves
 from fedvault.monitor.detection import assess_observation

@@ -8,9 +8,10 @@ from unittest import mock
 import pytest
 
 from fedvault.errors import UnavailableError
-from fedvault.services.storage import collector, repair_jobs
 from fedvault.services.storage.assignments import FIRST_POSITION
-from fedvault.services.storage.repairer import Repairer
+from fedvault.services.storage.maintenance import collector
+from fedvault.services.storage.repair import repair_jobs
+from fedvault.services.storage.repair.repairer import Repairer
 from tests.support.stored_shard import StoredShard
 
 DAY_SECONDS = 86_400

@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from fedvault.services.storage import collector
+from fedvault.services.storage.maintenance import collector
 from fedvault.services.storage.shard_files import ShardKey
 from tests.support.blocks import list_committed_blocks
 from tests.support.consortium import Consortium

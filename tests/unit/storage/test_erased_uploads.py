@@ -7,10 +7,10 @@ import pytest
 
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.requests import StoreShard
-from fedvault.services.storage.collector import Collector
-from fedvault.services.storage.erased_uploads import UploadEraser
+from fedvault.services.storage.ingest.uploads import Uploads
+from fedvault.services.storage.maintenance.collector import Collector
+from fedvault.services.storage.maintenance.erased_uploads import UploadEraser
 from fedvault.services.storage.shard_files import DamagedShardError
-from fedvault.services.storage.uploads import Uploads
 from fedvault.shards.file_layout import HEADER_BYTES
 from tests.support.uncertified_uploads import SENDER, UncertifiedUploads, erase_uploads
 

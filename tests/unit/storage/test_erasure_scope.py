@@ -14,7 +14,7 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.ledger.proofs import AcceptedBlock
 from fedvault.runtime.buffers import BufferPool
 from fedvault.services.storage.assignments import AssignmentDatabase
-from fedvault.services.storage.collector import Collector
+from fedvault.services.storage.maintenance.collector import Collector
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.replica import LedgerReplica

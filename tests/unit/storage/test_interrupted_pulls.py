@@ -18,7 +18,7 @@ from fedvault.formats.statements import AttestedManifest, MemberSignature
 from fedvault.ledger.chain import Ledger
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.transfers import Transfers
-from fedvault.services.storage.model_pulls import ModelPulls
+from fedvault.services.storage.models.model_pulls import ModelPulls
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root, hash_chunk, verify_table
 from fedvault.transfers.model_routes import ModelRoutes

@@ -8,8 +8,8 @@ import pytest
 from fedvault.errors import RefusedError
 from fedvault.formats.requests import StoreShard
 from fedvault.formats.storage_requests import StoreShardPiece, get_upload_claim
-from fedvault.services.storage.partial_uploads import PartialUploads
-from fedvault.services.storage.uploads import Uploads
+from fedvault.services.storage.ingest.partial_uploads import PartialUploads
+from fedvault.services.storage.ingest.uploads import Uploads
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import VerifiedTable
 from tests.support.uncertified_uploads import SENDER, UncertifiedUploads

@@ -15,14 +15,14 @@ from fedvault.formats.config import Identity, StorageParameters
 from fedvault.formats.governance import SetTaskState
 from fedvault.formats.spec import TensorSpec
 from fedvault.formats.storage_requests import StoreRepairedShard
-from fedvault.ledger.governance_changes import MAX_NODES_PER_MEMBER
 from fedvault.ledger.proofs import AcceptedBlock
+from fedvault.ledger.proposals.governance_changes import MAX_NODES_PER_MEMBER
+from fedvault.services.storage.ingest.uploads import Uploads
 from fedvault.services.storage.quota import (
     REPAIR_RESERVE_FRACTION,
     compute_reserve_fraction,
     count_capped_nodes,
 )
-from fedvault.services.storage.uploads import Uploads
 from fedvault.shards.geometry import Geometry
 from tests.support.consortium import create_member
 from tests.support.governance import TASK_SPEC, build_task_creation

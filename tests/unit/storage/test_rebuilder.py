@@ -10,7 +10,7 @@ from fedvault.remote.transfers import Transfers, compute_transfer_timeout
 from fedvault.runtime.tasks import gather_all, start_tasks
 from fedvault.services.storage.assignments import Assignment
 from fedvault.services.storage.pacer import SHARES, Pacer
-from fedvault.services.storage.rebuilder import Rebuilder
+from fedvault.services.storage.repair.rebuilder import Rebuilder
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.scheduler import Job, Source

@@ -11,12 +11,12 @@ from fedvault.formats.blobs import Code
 from fedvault.formats.config import FormerReader
 from fedvault.formats.governance import SetParameters
 from fedvault.formats.repair import Relocation
-from fedvault.services.storage import relocations
 from fedvault.services.storage.assignments import AssignmentDatabase
+from fedvault.services.storage.ingest.shard_drafts import ShardImage
 from fedvault.services.storage.pacer import Pacer
-from fedvault.services.storage.relocations import Relocator
+from fedvault.services.storage.repair import relocations
+from fedvault.services.storage.repair.relocations import Relocator
 from fedvault.services.storage.replica import LedgerReplica
-from fedvault.services.storage.shard_drafts import ShardImage
 from fedvault.transfers.peer_health import PeerHealth
 from tests.support.blocks import list_committed_blocks
 from tests.support.consortium import Consortium, get_key

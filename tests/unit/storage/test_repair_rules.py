@@ -7,9 +7,9 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import SetParameters
 from fedvault.formats.repair import NodeStateRecord
 from fedvault.formats.storage_requests import BlobName, ScanBlobs
-from fedvault.ledger import health
 from fedvault.ledger.budgets import CONFIG_CHANGES
-from fedvault.ledger.repair import (
+from fedvault.ledger.storage import health
+from fedvault.ledger.storage.repair import (
     MAX_DEPARTURES_PER_SLOT,
     MAX_FORCED_DEPARTURES_PER_SLOT,
     PERIODS_PER_FORCED_DEPARTURE,

@@ -16,12 +16,12 @@ from fedvault.formats.blobs import BlobHeader, Code, PayloadShape, Receipt
 from fedvault.formats.encoding import Tag
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.storage_requests import RebuildShard, StoreRepairedShard
-from fedvault.ledger import repair
-from fedvault.ledger.placement import rank_nodes
+from fedvault.ledger.storage import repair
+from fedvault.ledger.storage.placement import rank_nodes
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.storage.assignments import Assignment
-from fedvault.services.storage.repairer import Repairer
+from fedvault.services.storage.repair.repairer import Repairer
 from fedvault.services.storage.server import repeat_step
 from fedvault.shards.geometry import Geometry
 from tests.support.consortium import Consortium, create_member
@@ -186,7 +186,7 @@ def test_shard_that_only_a_stalling_member_can_take_does_not_delay_the_blobs_oth
 @pytest.mark.parametrize("behavior", ["stall", "refuse", "corrupt"])
 def test_blobs_that_a_member_makes_unreadable_do_not_starve_the_queue(tmp_path, behavior, monkeypatch):
     # In a real store, the failing blobs are so many that a pass ends before the last.
-    monkeypatch.setattr("fedvault.services.storage.repairer.MAX_PASS_SECONDS", TRANSFER_SECONDS)
+    monkeypatch.setattr("fedvault.services.storage.repair.repairer.MAX_PASS_SECONDS", TRANSFER_SECONDS)
     store = Store(tmp_path, read_behavior=behavior)
     for _ in range(1 if behavior == "stall" else 4):
         store.add_blobs((*CORRECT[:3], FAULTY, FAULTY + 1, LOST), data_shards=4)
@@ -323,7 +323,7 @@ def test_continuous_new_work_does_not_starve_a_blob_that_has_failed(
 ):
     """The faulty member declares each node lost that has taken its shards, which queues them again."""
     # In a real store, the member's shards are so many that a pass ends before the last.
-    monkeypatch.setattr("fedvault.services.storage.repairer.MAX_PASS_SECONDS", TRANSFER_SECONDS)
+    monkeypatch.setattr("fedvault.services.storage.repair.repairer.MAX_PASS_SECONDS", TRANSFER_SECONDS)
     store = Store(tmp_path)
     store.declare_faulty_nodes_lost(FAULTY + 2)
     store.invalid_rounds = store.add_blobs(
@@ -388,7 +388,7 @@ def test_long_scan_of_deferred_blobs_does_not_limit_a_pass_to_one_job(tmp_path):
 def test_deferred_blobs_do_not_need_a_long_scan_for_every_few_jobs(tmp_path, monkeypatch):
     """The only recipient recovers after the first attempts, and its penalty outlasts the test."""
     # In a real store, the deferred blobs are so many that MAX_PASS_SECONDS suffices for few of them.
-    monkeypatch.setattr("fedvault.services.storage.repairer.MAX_PASS_SECONDS", TRANSFER_SECONDS)
+    monkeypatch.setattr("fedvault.services.storage.repair.repairer.MAX_PASS_SECONDS", TRANSFER_SECONDS)
     store = Store(tmp_path, upload_behavior="stall")
     store.simulate_long_queue()
     rounds, call_node = store.add_blobs((*CORRECT, LOST), count=200), store.call

@@ -14,10 +14,10 @@ from fedvault.formats.signatures import SigningKey
 from fedvault.formats.state import BlobEntry
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.tasks import start_tasks
-from fedvault.services.storage import repairer as repairer_module
 from fedvault.services.storage.assignments import PAGE_SIZE, Assignment, AssignmentDatabase
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.node_states import DECLARATION_GAP_SECONDS
+from fedvault.services.storage.repair import repairer as repairer_module
+from fedvault.services.storage.repair.node_states import DECLARATION_GAP_SECONDS
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import ShardFiles
 from tests.support.consortium import create_genesis

@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedvault.services.storage.repairer_election import order_repairers
+from fedvault.services.storage.repair.repairer_election import order_repairers
 from tests.support.repair_election import ENTRY, FAULTY_NODE, LOST_NODE, STEP_SECONDS, Holder
 
 # The timeouts of docs/limits.md. An import of the product's constants would accept any value.

@@ -10,12 +10,12 @@ from fedvault.formats.config import FormerReader, WrappedSecret
 from fedvault.formats.governance import SetAggregators, SetParameters
 from fedvault.formats.state import BlobEntry, ModelReference, RoundState
 from fedvault.ledger.proofs import create_genesis_state
-from fedvault.ledger.repairers import select_repairers
 from fedvault.ledger.rules import apply_record
+from fedvault.ledger.storage.repairers import select_repairers
 from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import Transition
 from fedvault.ledger.v1.upgrade import derive_upgrade_record
-from fedvault.services.storage.repairer_election import order_repairers
+from fedvault.services.storage.repair.repairer_election import order_repairers
 from tests.support.consortium import Consortium, create_genesis
 from tests.support.governance import commit_changes
 

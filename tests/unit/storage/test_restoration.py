@@ -11,7 +11,7 @@ from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.state import BlobEntry
 from fedvault.runtime.buffers import BufferPool
 from fedvault.services.storage.assignments import Assignment
-from fedvault.services.storage.restoration import Restorer
+from fedvault.services.storage.repair.restoration import Restorer
 from fedvault.shards.errors import InvalidBlobError
 from tests.support.consortium import Consortium, get_key
 from tests.support.repair import create_state_record

@@ -9,7 +9,7 @@ from fedvault.formats.blobs import Blob, BlobHeader, Code
 from fedvault.formats.state import BlobEntry
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.storage.assignments import Assignment
-from fedvault.services.storage.scrubber import MIN_SCRUB_INTERVAL_SECONDS, Scrubber
+from fedvault.services.storage.maintenance.scrubber import MIN_SCRUB_INTERVAL_SECONDS, Scrubber
 from fedvault.services.storage.server import repeat_step
 from tests.support.storage_node import create_node
 from tests.support.virtual_time import run_in_virtual_time

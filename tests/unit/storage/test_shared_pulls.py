@@ -11,7 +11,7 @@ from fedvault.formats.config import Identity
 from fedvault.formats.model_requests import ModelTable, PullModelShard
 from fedvault.formats.statements import AttestedManifest, MemberSignature
 from fedvault.ledger.chain import Ledger
-from fedvault.services.storage.model_pulls import ModelPulls
+from fedvault.services.storage.models.model_pulls import ModelPulls
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root, verify_table
 from tests.support.consortium import Consortium

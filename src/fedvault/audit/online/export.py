@@ -17,7 +17,7 @@ from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.online.measurer import LiveMeasurer
 from fedvault.audit.online.readers import Readers
 from fedvault.audit.rounds import PayloadKey, list_payloads
-from fedvault.client import ledger_reads
+from fedvault.client.queries import ledger_reads
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.formats.blocks import CommitProof, RecordProof

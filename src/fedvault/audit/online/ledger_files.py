@@ -11,8 +11,8 @@ from fedvault.audit.anchors import compute_anchor_version, create_canonical_anch
 from fedvault.audit.chain import EndedRound
 from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.verify import derive_rounds
-from fedvault.client import ledger_reads
-from fedvault.client.audit_results import list_audits
+from fedvault.client.queries import ledger_reads
+from fedvault.client.queries.audit_results import list_audits
 from fedvault.errors import IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import MODEL_MEMBER
@@ -20,7 +20,7 @@ from fedvault.formats.blocks import Anchor, Header, MerklePath, RecordProof
 from fedvault.formats.config import Endpoint
 from fedvault.formats.round_ids import RoundId, split_round_id
 from fedvault.formats.round_records import ModelRecord
-from fedvault.ledger.ancestry import iterate_revoked_inputs
+from fedvault.ledger.training.ancestry import iterate_revoked_inputs
 from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
 from fedvault.runtime.tasks import set_stage
 

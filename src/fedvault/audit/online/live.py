@@ -10,8 +10,8 @@ from typing import Any, TypeVar
 from fedvault.audit import writer
 from fedvault.audit.bundle import Opening, Retractions
 from fedvault.audit.chain import create_genesis_opening
-from fedvault.client import ledger_reads
 from fedvault.client.api import DEFAULT_TIMEOUT_SECONDS, Client
+from fedvault.client.queries import ledger_reads
 from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blocks import BlockBatch, Header

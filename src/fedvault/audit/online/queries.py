@@ -12,10 +12,10 @@ from fedvault.audit.online.live import LiveCluster
 from fedvault.audit.records import list_submit_signatures
 from fedvault.audit.reports import ImpactReport, SignatureReport
 from fedvault.client.api import Client
-from fedvault.client.blob_reads import read_model
-from fedvault.client.round_times import select_records
-from fedvault.client.tasks import list_task_heads
-from fedvault.client.upgraded_updates import find_upgraded_copy
+from fedvault.client.downloads.blob_reads import read_model
+from fedvault.client.queries.round_times import select_records
+from fedvault.client.queries.tasks import list_task_heads
+from fedvault.client.submitting.upgraded_updates import find_upgraded_copy
 from fedvault.errors import RefusedError
 from fedvault.formats.blocks import Block
 from fedvault.formats.config import Member

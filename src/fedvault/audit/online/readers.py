@@ -23,8 +23,8 @@ from fedvault.audit.payloads import (
     start_processes,
 )
 from fedvault.audit.rounds import PayloadKey
-from fedvault.client import blob_reads
 from fedvault.client.api import Client
+from fedvault.client.downloads import blob_reads
 from fedvault.client.session import Session
 from fedvault.errors import IntegrityError
 from fedvault.formats.blobs import MODEL_MEMBER

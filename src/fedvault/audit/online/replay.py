@@ -14,7 +14,7 @@ from fedvault.audit.retractions import create_rounds_report
 from fedvault.audit.rounds import (
     verify_round,
 )
-from fedvault.client import blob_reads
+from fedvault.client.downloads import blob_reads
 from fedvault.errors import IntegrityError, UnavailableError
 from fedvault.runtime.blas import limit_blas_threads
 from fedvault.shards.errors import InvalidBlobError

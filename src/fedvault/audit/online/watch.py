@@ -19,9 +19,9 @@ from fedvault.audit.payloads import MIN_PARALLEL_BYTES, compute_round_bytes
 from fedvault.audit.reports import RoundReport
 from fedvault.client import results
 from fedvault.client.api import Client
-from fedvault.client.audit_results import list_audits
+from fedvault.client.queries.audit_results import list_audits
+from fedvault.client.queries.tasks import list_task_heads
 from fedvault.client.session import Session
-from fedvault.client.tasks import list_task_heads
 from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats.audits import (
     AUDIT_RESULTS,
@@ -36,8 +36,8 @@ from fedvault.formats.encoding import Tag, shorten_text
 from fedvault.formats.records import Record
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.state import State
-from fedvault.ledger.audits import get_auditor_keys, get_rollback_prefix, list_model_disputes
-from fedvault.ledger.retractions import find_rollback_index
+from fedvault.ledger.training.audits import get_auditor_keys, get_rollback_prefix, list_model_disputes
+from fedvault.ledger.training.retractions import find_rollback_index
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.task_history import find_first_masked_round
 from fedvault.runtime.tasks import wait_at_most

@@ -76,7 +76,7 @@ def _select_rounds(
     cluster: "LiveCluster", first: int | None, last: int | None, since: float | None, until: float | None
 ) -> tuple[int, int]:
     """Return the first and the last round. Alone, --round is one round, and --since all later ones."""
-    from fedvault.client.round_times import select_rounds
+    from fedvault.client.queries.round_times import select_rounds
 
     if first is not None and until is None:
         return first, first if last is None else last

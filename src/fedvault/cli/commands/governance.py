@@ -57,7 +57,7 @@ def run_operation(
 
 def _format_status(status: "ProposalStatus") -> Iterator[str]:
     from fedvault.formats.round_ids import describe_task
-    from fedvault.ledger.descriptions import describe_change
+    from fedvault.ledger.proposals.descriptions import describe_change
 
     proposal = status.proposal
     yield f"Proposal {status.number} by {proposal.proposer}: {proposal.reason}"
@@ -230,7 +230,7 @@ def propose(
     from fedvault.governance.proposals import submit_proposal
     from fedvault.governance.task_drafts import NewTask, depends_on_selected_task
     from fedvault.governance.upgraded_copies import add_upgraded_copies
-    from fedvault.ledger.task_changes import MAX_ELEMENT_COUNT
+    from fedvault.ledger.proposals.task_changes import MAX_ELEMENT_COUNT
 
     model, layout, base_model = (options.pop(name) for name in ("model", "layout", "base_model"))
     if create_task is None and (model or layout or base_model):
@@ -309,7 +309,7 @@ def list_open_proposals(home: Path, timeout: float) -> None:
 def show_status(home: Path, timeout: float) -> None:
     """Show the organizations, who can read updates, and the parameters and group keys in force."""
     from fedvault.governance.descriptions import describe_consortium
-    from fedvault.ledger.descriptions import describe_update_readers
+    from fedvault.ledger.proposals.descriptions import describe_update_readers
 
     head = run_operation(home, timeout, lambda session: session.ledger.read_barrier())
     value = describe_consortium(head)

@@ -100,7 +100,7 @@ def rounds() -> None:
 def show_round(round_number: int | None, at: float | None, home: Path, timeout: float) -> None:
     """Show round N, by default the current one."""
     with open_client(home) as client:
-        from fedvault.client.progress import describe_progress
+        from fedvault.client.queries.progress import describe_progress
 
         result = client.get_round(round_number, at=at, timeout=timeout)
         progress = describe_progress(client.session.ledger.head, client.home.name)
@@ -187,7 +187,7 @@ def show_log(
 
     Only a close has a time, so dates select the records between the closes that enclose them.
     """
-    from fedvault.client.round_times import select_records
+    from fedvault.client.queries.round_times import select_records
     from fedvault.formats.records import RECORD_KINDS
 
     kinds = tuple(kind.lower() for kind in kinds)

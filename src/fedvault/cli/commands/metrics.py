@@ -11,7 +11,7 @@ from fedvault.cli.options import ROUND_NUMBER, format_examples, round_options, r
 from fedvault.cli.output import format_table, print_progress, print_result
 
 if TYPE_CHECKING:
-    from fedvault.client.curves import CurvePoint
+    from fedvault.client.queries.curves import CurvePoint
 
 LIST_TIMEOUT_SECONDS = 300
 BAR_WIDTH = 40
@@ -121,7 +121,7 @@ def format_curve(points: "Sequence[CurvePoint]") -> Iterator[str]:
 @round_options(LIST_TIMEOUT_SECONDS)
 def show_curves(first_round: int, last_round: int | None, home: Path, timeout: float) -> None:
     """Draw the members' median of each metric over the rounds."""
-    from fedvault.client.curves import compute_curves, describe_omissions
+    from fedvault.client.queries.curves import compute_curves, describe_omissions
 
     with open_client(home) as client:
         reports = client.list_metrics(first_round, last_round, timeout=timeout)

@@ -99,7 +99,7 @@ def get_model(
     if not (wait or is_next) and get_explicit_timeout() is None:
         timeout = TRANSFER_TIMEOUT_SECONDS
     with open_client(home) as client:
-        from fedvault.client.progress import describe_progress
+        from fedvault.client.queries.progress import describe_progress
 
         if wait or is_next:
             # `save` would import these after the round's end, which takes 0.06 s.
@@ -191,7 +191,7 @@ def tag_model(
 @round_options()
 def verify_model(directory: Path, round_number: int, home: Path, timeout: float) -> None:
     """Check that a saved model's weights and config are those that the ledger certified."""
-    from fedvault.client.releases import verify_saved_model
+    from fedvault.client.queries.releases import verify_saved_model
 
     summary, ancestry = run_operation(
         home, timeout, lambda session: verify_saved_model(session, directory, round_number)

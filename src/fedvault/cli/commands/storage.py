@@ -13,8 +13,8 @@ from fedvault.cli.output import format_bytes, format_records, format_table, prin
 from fedvault.errors import IntegrityError
 
 if TYPE_CHECKING:
-    from fedvault.client.storage_forecast import StorageForecast
-    from fedvault.client.storage_status import NodeStatus, StorageStatus
+    from fedvault.client.queries.storage_forecast import StorageForecast
+    from fedvault.client.queries.storage_status import NodeStatus, StorageStatus
 
 UNREADABLE_MESSAGE = "blobs are unreadable. Start the unreachable and lost nodes, and erase none of them"
 
@@ -36,7 +36,7 @@ def _list_problems(node: "NodeStatus") -> list[str]:
 def _format_status(
     status: "StorageStatus", forecast: "StorageForecast | None", show_all: bool
 ) -> Iterator[str]:
-    from fedvault.client.storage_forecast import describe_forecast
+    from fedvault.client.queries.storage_forecast import describe_forecast
     from fedvault.formats.round_ids import build_round_id
 
     problems = f"{status.degraded_count} degraded, {status.unreadable_count} unreadable"
@@ -100,9 +100,9 @@ def show_status(show_all: bool, home: Path, timeout: float) -> None:
 
     from msgspec import to_builtins
 
+    from fedvault.client.queries.storage_forecast import fetch_forecast
+    from fedvault.client.queries.storage_status import get_storage_status
     from fedvault.client.session import Session
-    from fedvault.client.storage_forecast import fetch_forecast
-    from fedvault.client.storage_status import get_storage_status
 
     async def fetch_results(session: Session) -> tuple["StorageStatus", "StorageForecast | None"]:
         return await asyncio.gather(get_storage_status(session), fetch_forecast(session))

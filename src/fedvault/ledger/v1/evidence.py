@@ -2,8 +2,8 @@
 
 from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord
 from fedvault.ledger.config_rows import find_config
-from fedvault.ledger.evidence import record_conflict, record_wrong_attestation
-from fedvault.ledger.round_keys import KeyName, find_signing_key
+from fedvault.ledger.training.evidence import record_conflict, record_wrong_attestation
+from fedvault.ledger.training.round_keys import KeyName, find_signing_key
 from fedvault.ledger.transition import Transition
 
 

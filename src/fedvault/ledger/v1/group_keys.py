@@ -9,7 +9,7 @@ from fedvault.formats.config import GROUPS, Config, Group, GroupKey
 from fedvault.formats.encoding import Tag, compute_digest
 from fedvault.formats.state import PendingGroupKey
 from fedvault.formats.v1 import GroupKeyRecord, Share, ShareRecord, ShareRejectionRecord
-from fedvault.ledger.readers import list_reader_keys, list_readers
+from fedvault.ledger.access.readers import list_reader_keys, list_readers
 from fedvault.ledger.transition import Transition
 
 READER_ROLES = ("aggregator", "auditor", "member")

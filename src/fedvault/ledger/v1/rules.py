@@ -7,7 +7,10 @@ from msgspec.structs import astuple
 from fedvault.formats import round_records, v1
 from fedvault.formats.repair import NodeLossRecord, Relocation
 from fedvault.formats.state import BlobEntry
-from fedvault.ledger import governance, node_states, repair, restarts, rounds
+from fedvault.ledger import restarts
+from fedvault.ledger.proposals import governance
+from fedvault.ledger.storage import node_states, repair
+from fedvault.ledger.training import rounds
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v1 import evidence, group_keys
 from fedvault.ledger.v1.upgrade import apply_upgrade

@@ -8,12 +8,12 @@ from fedvault.formats.config import GROUPS, Config
 from fedvault.formats.round_records import Revocation
 from fedvault.formats.state import RollbackEntry, RoundState
 from fedvault.formats.v1 import UpgradeRecord
+from fedvault.ledger.access.former_readers import list_reading_members, record_former_readers
+from fedvault.ledger.access.group_keys import put_group_keys
 from fedvault.ledger.config_rows import find_config
-from fedvault.ledger.former_readers import list_reading_members, record_former_readers
-from fedvault.ledger.governance_changes import get_public_keys
-from fedvault.ledger.group_keys import put_group_keys
-from fedvault.ledger.retractions import append_revocation
+from fedvault.ledger.proposals.governance_changes import get_public_keys
 from fedvault.ledger.tables import Table, Tables, build_key
+from fedvault.ledger.training.retractions import append_revocation
 from fedvault.ledger.transition import Transition
 
 

@@ -1,7 +1,7 @@
 """Version 2's model record, which needs no earlier decision, and whose publisher chooses any holders."""
 
 from fedvault.formats.round_records import ModelRecord
-from fedvault.ledger import decisions
+from fedvault.ledger.training import decisions
 from fedvault.ledger.transition import Transition
 
 

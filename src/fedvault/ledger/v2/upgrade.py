@@ -3,9 +3,9 @@
 from msgspec.structs import replace
 
 from fedvault.formats.v2 import Version3UpgradeRecord
-from fedvault.ledger.auditor_access import record_upgrade_config
-from fedvault.ledger.executions import record_upgrade
-from fedvault.ledger.governance_changes import record_stored_code
+from fedvault.ledger.proposals.auditor_access import record_upgrade_config
+from fedvault.ledger.proposals.executions import record_upgrade
+from fedvault.ledger.proposals.governance_changes import record_stored_code
 from fedvault.ledger.transition import Transition
 
 

@@ -8,9 +8,9 @@ from fedvault.errors import FedvaultError
 from fedvault.formats.config import Config
 from fedvault.formats.governance import ApproveAuditors, Change, CreateTask, Exposure
 from fedvault.formats.round_ids import DEFAULT_TASK
-from fedvault.ledger.former_readers import list_reading_members
-from fedvault.ledger.governance_changes import apply_changes, list_added_keys
-from fedvault.ledger.readers import list_proposer_keys, list_readers
+from fedvault.ledger.access.former_readers import list_reading_members
+from fedvault.ledger.access.readers import list_proposer_keys, list_readers
+from fedvault.ledger.proposals.governance_changes import apply_changes, list_added_keys
 
 _TRAINER_KEY_NAMES = ("admin", "submit", "client", "decryption")
 

@@ -6,7 +6,7 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.repair import NodeState, OwnNodeStateRecord
 from fedvault.ledger.budgets import NODE_CHANGES
 from fedvault.ledger.config_rules import count_missing_slots, count_slots, list_surviving_slots
-from fedvault.ledger.node_states import (
+from fedvault.ledger.storage.node_states import (
     check_declaration,
     check_own_change,
     check_votes,

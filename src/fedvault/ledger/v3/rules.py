@@ -6,8 +6,8 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats import v3
 from fedvault.formats.repair import OwnNodeStateRecord, TimedNodeLossRecord
 from fedvault.formats.round_records import AttestationEvidenceRecord, EvidenceRecord, UpdateRecord
-from fedvault.ledger.authorization import is_plaintext_manifest
-from fedvault.ledger.node_states import apply_node_loss
+from fedvault.ledger.access.authorization import is_plaintext_manifest
+from fedvault.ledger.storage.node_states import apply_node_loss
 from fedvault.ledger.transition import Rule, Transition
 from fedvault.ledger.v3.node_states import apply_own_node_state
 from fedvault.ledger.v3.updates import apply_update

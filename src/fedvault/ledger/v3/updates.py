@@ -3,9 +3,9 @@
 from fedvault.errors import RefusedError
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.formats.statements import ComparedRequest, Statement
-from fedvault.ledger import rounds
-from fedvault.ledger.round_keys import MAX_KEYS_PER_ROUND, read_round_keys
 from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.training import rounds
+from fedvault.ledger.training.round_keys import MAX_KEYS_PER_ROUND, read_round_keys
 from fedvault.ledger.transition import Transition
 
 

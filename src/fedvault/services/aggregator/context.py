@@ -9,7 +9,7 @@ from fedvault.formats.definitions import Definition
 from fedvault.formats.encoding import Tag
 from fedvault.formats.signatures import SigningKey
 from fedvault.home.directory import Home
-from fedvault.ledger.authorization import is_signed_by_aggregator
+from fedvault.ledger.access.authorization import is_signed_by_aggregator
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.keyring import Keyring
 from fedvault.remote.ledger_client import LedgerClient

@@ -22,8 +22,8 @@ from fedvault.formats.model_requests import INITIAL_MODEL_PART_BYTES, ReadInitia
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.sizes import divide_rounding_up
 from fedvault.home.directory import INITIAL_MODEL_FILE_NAME, Home
-from fedvault.ledger.governance import get_open_proposals
 from fedvault.ledger.heads import Head
+from fedvault.ledger.proposals.governance import get_open_proposals
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Reply
 from fedvault.remote.ledger_client import LedgerClient

@@ -14,8 +14,8 @@ from fedvault.formats.encoding import Signature, Tag
 from fedvault.formats.key_records import KeyGenerationRecord
 from fedvault.formats.round_ids import describe_task
 from fedvault.formats.statements import MemberSignature
-from fedvault.ledger.group_keys import build_confirmation, check_next_generation
-from fedvault.ledger.readers import list_reader_keys
+from fedvault.ledger.access.group_keys import build_confirmation, check_next_generation
+from fedvault.ledger.access.readers import list_reader_keys
 from fedvault.remote.ledger_client import Head
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.aggregator.context import AggregatorContext

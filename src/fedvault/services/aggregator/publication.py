@@ -14,8 +14,8 @@ from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import ExpectModel, ModelTable, PullModelShard
 from fedvault.formats.round_records import MaskedModelRecord, ModelRecord
 from fedvault.formats.statements import MemberSignature
-from fedvault.ledger.authorization import check_aggregator_signatures
-from fedvault.ledger.model_holders import CANDIDATES_PER_SHARD, rank_model_nodes
+from fedvault.ledger.access.authorization import check_aggregator_signatures
+from fedvault.ledger.storage.model_holders import CANDIDATES_PER_SHARD, rank_model_nodes
 from fedvault.remote.certification import certify_blob
 from fedvault.remote.holder_probes import watch_holders
 from fedvault.remote.shard_writer import Upload

@@ -21,7 +21,7 @@ from fedvault.formats.masking import Masking
 from fedvault.formats.requests import AnnounceUpdate
 from fedvault.formats.round_records import DecisionRecord, UpdateRecord
 from fedvault.formats.statements import Statement, StoredModel
-from fedvault.ledger.authorization import check_statement
+from fedvault.ledger.access.authorization import check_statement
 from fedvault.masking.projection import add_projections
 from fedvault.masking.seeds import compute_challenge, verify_released_seeds
 from fedvault.remote.inspectors import fetch_released_seeds

@@ -20,7 +20,7 @@ from fedvault.formats.inspector_requests import (
 from fedvault.formats.requests import GetEpochProof, GetStatus, Status
 from fedvault.formats.round_ids import RoundId, split_round_id
 from fedvault.formats.round_records import UpdateRecord
-from fedvault.ledger.authorization import check_round_open, check_sender
+from fedvault.ledger.access.authorization import check_round_open, check_sender
 from fedvault.ledger.heads import Head
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.server import Call, Server

@@ -9,8 +9,8 @@ from fedvault.formats.config import Config, Identity
 from fedvault.formats.encoding import Tag
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.storage_requests import DamageReport, RebuildShard
-from fedvault.ledger.repair import find_movable_shards
-from fedvault.ledger.repairers import select_repairers
+from fedvault.ledger.storage.repair import find_movable_shards
+from fedvault.ledger.storage.repairers import select_repairers
 from fedvault.remote.keyring import fetch_auditor_access, needs_auditor_approval
 from fedvault.runtime.tasks import run_with_timeout
 from fedvault.services.storage.assignments import Assignment, get_position

@@ -7,7 +7,7 @@ from typing import Generic, TypeVar
 from fedvault.formats.blobs import Blob
 from fedvault.formats.state import State
 from fedvault.runtime.host_resources import read_memory_limit
-from fedvault.services.storage.shard_drafts import ShardImage
+from fedvault.services.storage.ingest.shard_drafts import ShardImage
 from fedvault.services.storage.shard_files import ShardKey
 from fedvault.shards.hashes import VerifiedShard, VerifiedTable
 

@@ -27,10 +27,10 @@ from fedvault.runtime.tasks import run_with_timeout, wait_uninterrupted
 from fedvault.services.storage.assignments import Position, get_position
 from fedvault.services.storage.cache import ShardCache
 from fedvault.services.storage.follower import LedgerFollower
+from fedvault.services.storage.ingest.shard_drafts import ShardDraft, ShardImage
 from fedvault.services.storage.pacer import Pacer
 from fedvault.services.storage.quota import DiskQuota
 from fedvault.services.storage.replica import LedgerReplica
-from fedvault.services.storage.shard_drafts import ShardDraft, ShardImage
 from fedvault.services.storage.shard_files import (
     DamagedShardError,
     ShardFiles,

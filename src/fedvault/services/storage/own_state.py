@@ -10,8 +10,8 @@ from fedvault.formats.records import Record
 from fedvault.formats.repair import NodeStateChange, OwnNodeStateRecord
 from fedvault.formats.storage_requests import DateNodeChange, TimedVote
 from fedvault.ledger.config_rules import count_missing_slots
-from fedvault.ledger.node_states import check_declaration, replace_node_state
-from fedvault.ledger.repair import is_shard_movable
+from fedvault.ledger.storage.node_states import check_declaration, replace_node_state
+from fedvault.ledger.storage.repair import is_shard_movable
 from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_interval, find_accepting_nodes
 from fedvault.remote.timed_votes import collect_timed_votes
 from fedvault.runtime.tasks import run_with_timeout, sleep_until_tick

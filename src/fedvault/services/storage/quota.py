@@ -13,7 +13,7 @@ from blake3 import blake3
 from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, PayloadShape
 from fedvault.formats.config import StorageParameters
-from fedvault.ledger.placement import count_by_owner
+from fedvault.ledger.storage.placement import count_by_owner
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import ShardFiles
 from fedvault.shards.file_layout import compute_file_size

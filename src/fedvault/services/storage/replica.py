@@ -17,7 +17,7 @@ from fedvault.formats.state import BlobEntry, FinishedTask, RevocationEntry, Sta
 from fedvault.ledger import proofs
 from fedvault.ledger.executor import apply_block
 from fedvault.ledger.heads import ChainHead, create_head
-from fedvault.ledger.repair import find_movable_shards
+from fedvault.ledger.storage.repair import find_movable_shards
 from fedvault.ledger.tables import PartialTables, Table
 from fedvault.remote.ledger_client import Head
 from fedvault.services.storage.assignments import (

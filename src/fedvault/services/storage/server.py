@@ -18,21 +18,21 @@ from fedvault.runtime.log_writer import is_log_failing
 from fedvault.runtime.tasks import sleep_until_tick, wait_at_most
 from fedvault.services.access_log import check_log
 from fedvault.services.storage.adoption import DATA_LOSS_PROPERTY
-from fedvault.services.storage.challenges import Challenger
-from fedvault.services.storage.collector import Collector
 from fedvault.services.storage.database_file import is_corruption
-from fedvault.services.storage.erased_uploads import UploadEraser
-from fedvault.services.storage.forwarder import Forwarder
-from fedvault.services.storage.model_duties import ModelDuties
-from fedvault.services.storage.model_pulls import ModelPulls
+from fedvault.services.storage.ingest.forwarder import Forwarder
+from fedvault.services.storage.ingest.partial_uploads import PartialUploads
+from fedvault.services.storage.ingest.uploads import Uploads
+from fedvault.services.storage.maintenance.challenges import Challenger
+from fedvault.services.storage.maintenance.collector import Collector
+from fedvault.services.storage.maintenance.erased_uploads import UploadEraser
+from fedvault.services.storage.maintenance.scrubber import Scrubber
+from fedvault.services.storage.models.model_duties import ModelDuties
+from fedvault.services.storage.models.model_pulls import ModelPulls
+from fedvault.services.storage.models.relay import Relay
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.own_state import OwnStateController
-from fedvault.services.storage.partial_uploads import PartialUploads
 from fedvault.services.storage.reads import Reads
-from fedvault.services.storage.relay import Relay
-from fedvault.services.storage.repairer import Repairer
-from fedvault.services.storage.scrubber import Scrubber
-from fedvault.services.storage.uploads import Uploads
+from fedvault.services.storage.repair.repairer import Repairer
 from fedvault.shards.geometry import Geometry
 
 READY_WAIT_SECONDS = 1.0

@@ -38,7 +38,7 @@ from fedvault.formats.sizes import round_up
 from fedvault.formats.storage_requests import MAX_SHARD_BODY_BYTES
 from fedvault.runtime.buffers import MIN_POOLED_BYTES, BufferPool
 from fedvault.runtime.files import create_directory, inherit_owner, sync_descriptor, sync_directory
-from fedvault.services.storage.shard_drafts import ShardDraft, ShardImage, TemporaryShard
+from fedvault.services.storage.ingest.shard_drafts import ShardDraft, ShardImage, TemporaryShard
 from fedvault.shards.errors import ShardHashError
 from fedvault.shards.file_layout import BLOCK_BYTES, HEADER_BYTES, compute_data_offset, compute_file_size
 from fedvault.shards.geometry import Geometry

@@ -2,9 +2,9 @@
 
 from fedvault.formats.governance import ApprovalRecord, ProposalRecord
 from fedvault.ledger import prover
+from fedvault.ledger.access.refusals import describe_exit
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.executions import find_state_change
-from fedvault.ledger.refusals import describe_exit
+from fedvault.ledger.proposals.executions import find_state_change
 
 
 def read_exit_description(ledger: Ledger, name: str) -> str:

@@ -11,8 +11,8 @@ from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry, FingerprintEntry, FinishedTask, RevocationEntry
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.prover import read_record_block
-from fedvault.ledger.retractions import iterate_revocations
 from fedvault.ledger.tables import Table, build_end_key, build_key
+from fedvault.ledger.training.retractions import iterate_revocations
 
 INPUT_ROUNDS_PAGE_SIZE = 1_000
 # The limit exceeds the number of tasks that a consortium ever had.

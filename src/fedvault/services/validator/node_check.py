@@ -12,10 +12,10 @@ from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry, RoundState
 from fedvault.formats.storage_requests import BlobName
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.masked_rows import find_masked_round
 from fedvault.ledger.prover import read_record_block
-from fedvault.ledger.repair import select_substitute
+from fedvault.ledger.storage.repair import select_substitute
 from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.training.masked_rows import find_masked_round
 from fedvault.ledger.transition import find_finished_task
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, find_confirming_holders, probe_node

@@ -25,17 +25,17 @@ from fedvault.formats.state import (
     TagEntry,
 )
 from fedvault.ledger import prover
-from fedvault.ledger.auditor_access import list_auditor_access
+from fedvault.ledger.access.group_keys import build_group_key_row
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.config_rows import find_config
-from fedvault.ledger.erasures import list_further_erasures
-from fedvault.ledger.group_keys import build_group_key_row
-from fedvault.ledger.investigations import list_investigators
-from fedvault.ledger.key_replacements import list_key_replacements
-from fedvault.ledger.masked_rows import find_masked_round
-from fedvault.ledger.proposal_conflicts import check_no_conflict
-from fedvault.ledger.retractions import iterate_revocations
+from fedvault.ledger.proposals.auditor_access import list_auditor_access
+from fedvault.ledger.proposals.investigations import list_investigators
+from fedvault.ledger.proposals.key_replacements import list_key_replacements
+from fedvault.ledger.proposals.proposal_conflicts import check_no_conflict
 from fedvault.ledger.tables import Table, build_end_key, build_key
+from fedvault.ledger.training.erasures import list_further_erasures
+from fedvault.ledger.training.masked_rows import find_masked_round
+from fedvault.ledger.training.retractions import iterate_revocations
 from fedvault.ledger.transition import set_final_model
 from fedvault.runtime.tasks import ConditionWaiters
 from fedvault.services.validator.change_lookup import read_notable_changes

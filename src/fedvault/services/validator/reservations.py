@@ -8,9 +8,9 @@ from fedvault.consensus.events import RoundReserved
 from fedvault.errors import DurabilityError, RefusedError, UnavailableError
 from fedvault.formats.requests import ReserveRound
 from fedvault.formats.statements import SignedStatement
-from fedvault.ledger.authorization import check_round_open, check_sender
+from fedvault.ledger.access.authorization import check_round_open, check_sender
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.copies import check_no_copy
+from fedvault.ledger.training.copies import check_no_copy
 from fedvault.network.turns import run_outside_turns
 from fedvault.runtime.loop import stop_process
 from fedvault.runtime.tasks import wait_uninterrupted

@@ -4,7 +4,7 @@ from fedvault.formats.config import Identity
 from fedvault.formats.encoding import decode
 from fedvault.formats.state import BlobEntry
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.health import PAGE_SIZE
+from fedvault.ledger.storage.health import PAGE_SIZE
 from fedvault.ledger.tables import Table, build_end_key, build_key
 from fedvault.runtime.tasks import sleep_until_tick
 

@@ -20,9 +20,9 @@ from fedvault.formats.config import LEDGER_VERSION, Identity
 from fedvault.formats.storage_requests import DateNodeChange, ReportNode, ScanBlobs, StorageLedgerRequest
 from fedvault.home.directory import Home
 from fedvault.ledger import prover
+from fedvault.ledger.access.refusals import UNCONFIRMED_REFUSAL, explain_refusal
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.executor import Snapshot
-from fedvault.ledger.refusals import UNCONFIRMED_REFUSAL, explain_refusal
 from fedvault.network.callbacks import run_callback
 from fedvault.network.limits import DECODED_SIZE_FACTOR
 from fedvault.network.server import Call, Server

@@ -27,9 +27,9 @@ from fedvault.formats.storage_requests import (
     StorageLedgerRequest,
     TimedVote,
 )
-from fedvault.ledger import health
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.node_states import (
+from fedvault.ledger.storage import health
+from fedvault.ledger.storage.node_states import (
     check_sequence,
     create_loss_claim,
 )

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.ledger.chain import Ledger
-from fedvault.ledger.rounds import is_round_complete
+from fedvault.ledger.training.rounds import is_round_complete
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import ConditionWaiters, open_task_group
 from fedvault.services.read_limits import ReadLimiter

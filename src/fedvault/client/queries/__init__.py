@@ -1,0 +1,1 @@
+"""Verified answers about rounds, tasks, models and the store. They transfer no tensors."""

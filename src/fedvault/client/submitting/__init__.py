@@ -1,0 +1,1 @@
+"""An update's path: canonicalize, write the outbox, upload, reserve, certify."""

@@ -1,0 +1,1 @@
+"""Rules for who may sign a statement, and who holds which group key."""

@@ -1,0 +1,1 @@
+"""Rules for proposals: what a change yields, what it risks, and who must approve it."""

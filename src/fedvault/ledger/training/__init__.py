@@ -1,0 +1,1 @@
+"""Rules for the records of tasks and rounds: updates, decisions, models and their audits."""

@@ -1,0 +1,1 @@
+"""Receiving shards from trainers, and coding the payloads of those that send only once."""

@@ -1,0 +1,1 @@
+"""Finding damaged shards, and deleting those that the ledger does not assign."""

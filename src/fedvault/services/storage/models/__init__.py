@@ -1,0 +1,1 @@
+"""Reading a new model from its aggregators, as a holder or as a relay."""
