@@ -256,6 +256,17 @@ def test_8_bit_delta_applies_from_the_next_round_and_is_replayed(create_cluster,
     assert independent_verifier.verify_bundle(tmp_path / "bundle", cluster.genesis_path) == expected
 
 
+def test_large_task_that_a_proposal_creates_or_masks_has_8_delta_bits(create_cluster, tmp_path):
+    cluster, options = create_cluster(), ("--layout", write_small_layout(tmp_path, 2**19), "--accept-risks")
+    execute_proposal(cluster, "--create-task", "created", *options)
+    execute_proposal(cluster, "--create-task", "converted", "--privacy", "plaintext", *options)
+    execute_proposal(cluster, "--task", "converted", "--privacy", "masked")
+    client = cluster.get_client()
+    tasks = client.run(client.session.ledger.read_barrier(), TIMEOUT).config.list_tasks()
+    delta_bits = {item.task.name: item.rounds.delta_bits for item in tasks}
+    assert delta_bits == {"default": 16, "created": 8, "converted": 8}
+
+
 def test_member_that_arrives_after_a_change_of_delta_bits_reads_the_whole_model(create_cluster, tmp_path):
     aggregation = {"privacy": "masked", "delta_bits": 8}
     cluster = create_cluster(layout=write_sliced_layout(tmp_path, 8), aggregation=aggregation)

@@ -9,7 +9,7 @@ from fedvault.cli.output import format_bytes, format_table, print_progress
 from fedvault.formats.config import Config
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.governance import InspectorAccess
-from fedvault.formats.masking import DEFAULT_DELTA_BITS
+from fedvault.formats.masking import MAX_DELTA_BITS
 from fedvault.formats.plans import format_plan
 from fedvault.formats.thresholds import compute_majority
 from fedvault.founding.planning import Tolerances, compute_tolerances
@@ -39,9 +39,7 @@ def _describe_privacy(config: Config) -> str:
     if not config.is_masked:
         return "plaintext"
     bound = f"; initial_bound={config.rounds.initial_bound:g}" if config.rounds.initial_bound else ""
-    bits = (
-        "" if config.rounds.delta_bits == DEFAULT_DELTA_BITS else f"; delta_bits={config.rounds.delta_bits}"
-    )
+    bits = "" if config.rounds.delta_bits == MAX_DELTA_BITS else f"; delta_bits={config.rounds.delta_bits}"
     return f"masked; {config.rounds.replayer or 'nobody'} replays every round{bound}{bits}"
 
 

@@ -12,7 +12,7 @@ from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Code
 from fedvault.formats.definitions import TaskDefinition
 from fedvault.formats.encoding import Name, PublicKey, Struct, Tag, Text, Unsigned, compute_digest
-from fedvault.formats.masking import DEFAULT_DELTA_BITS, MAX_NORM, MIN_NORM, DeltaBits
+from fedvault.formats.masking import MAX_DELTA_BITS, MAX_NORM, MIN_NORM, DeltaBits
 from fedvault.formats.plans import PlanEntries
 from fedvault.formats.round_ids import DEFAULT_TASK as DEFAULT_TASK
 from fedvault.formats.round_ids import TaskName
@@ -269,7 +269,7 @@ class RoundParameters(Document, frozen=True):
     privacy: Privacy = "plaintext"
     initial_bound: Bound | None = None
     replayer: Name | None = None
-    delta_bits: DeltaBits = DEFAULT_DELTA_BITS
+    delta_bits: DeltaBits = MAX_DELTA_BITS
 
 
 class StorageParameters(Document, frozen=True):

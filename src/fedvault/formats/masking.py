@@ -24,10 +24,7 @@ MAX_ATTEMPT = 63
 DELTA_ROW_ELEMENTS = 256
 
 DeltaBits: TypeAlias = Literal[8, 16]
-# 8 bits halve each member's download, which ends a 60 MB round about 0.2 s earlier on stock hosts. They are
-# off because they round a model's change by about 0.6% instead of 0.005%, and lose a change far below the
-# largest of its row. Use them for adapters whose trainers wait for slow links (journal/2380, journal/2381).
-DEFAULT_DELTA_BITS: DeltaBits = 16
+MAX_DELTA_BITS: DeltaBits = 16
 
 Norm: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_NORM)]
 ClipFactor: TypeAlias = Annotated[float, Meta(gt=0, le=1)]

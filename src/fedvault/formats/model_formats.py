@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.encoding import Unsigned
+from fedvault.formats.masking import MAX_DELTA_BITS, DeltaBits
 from fedvault.formats.spec import AdapterSpec, Dtype
 
 FORMAT_FIELD = "fedvault_format"
@@ -24,6 +25,8 @@ MAX_DIMENSIONS = 8
 # Each stored alias is another copy on the disk of whoever saves a model.
 MAX_STORED_ALIASES = 8
 MAX_SCALE_EXPONENT = 64
+# Below this, 8 bits would save a trainer on 100 Mbit/s under 0.4 s a round.
+MIN_8_BIT_ELEMENT_COUNT = 2**22
 
 ModelKind: TypeAlias = Literal["peft", "transformers", "state_dict"]
 ConfigName: TypeAlias = Literal["config.json", "generation_config.json"]
@@ -191,6 +194,17 @@ def get_model_format(spec: AdapterSpec) -> ModelFormat:
     except (InvalidInputError, ValueError, RecursionError) as error:
         raise InvalidInputError(f"the spec's {FORMAT_FIELD} is invalid: {error}") from error
     return model_format
+
+
+def select_default_delta_bits(spec: AdapterSpec) -> DeltaBits:
+    """Return the `delta_bits` that a new masked task gets (journal/2560).
+
+    8 bits lose a change below 1/254 of the largest in its row. That is harmless for trained parameters, but
+    not for running statistics, and any tensor of a `state_dict` may be one.
+    """
+    model_format = get_model_format(spec)
+    may_have_statistics = model_format.nonnegative or model_format.kind == "state_dict"
+    return MAX_DELTA_BITS if may_have_statistics or spec.element_count < MIN_8_BIT_ELEMENT_COUNT else 8
 
 
 def get_origin_fingerprint(spec: AdapterSpec) -> bytes | None:

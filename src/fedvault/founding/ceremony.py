@@ -30,6 +30,8 @@ from fedvault.formats.config import (
 )
 from fedvault.formats.encoding import Digest, Name, Signature, Tag
 from fedvault.formats.genesis import Genesis, GenesisFile
+from fedvault.formats.masking import MAX_DELTA_BITS
+from fedvault.formats.model_formats import select_default_delta_bits
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.thresholds import (
@@ -172,6 +174,7 @@ def assemble_draft(
         # The default then names the other members.
         members_aggregate = False
     role_counts = Counter(role for member in members for role in member.roles)
+    is_masked = aggregation.privacy == "masked"
     config = Config(
         members=members,
         auditors=tuple(auditors),
@@ -189,8 +192,8 @@ def assemble_draft(
             float(rounds.min_weight_share),
             aggregation.privacy,
             aggregation.initial_bound and float(aggregation.initial_bound),
-            aggregation.replayer or (auditors[0].name if aggregation.privacy == "masked" else None),
-            aggregation.delta_bits,
+            aggregation.replayer or (auditors[0].name if is_masked else None),
+            aggregation.delta_bits or (select_default_delta_bits(spec) if is_masked else MAX_DELTA_BITS),
         ),
         storage=choose_storage(members, settings.storage),
         group_keys=(),

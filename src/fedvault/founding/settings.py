@@ -26,7 +26,7 @@ from fedvault.formats.config import (
     Share,
 )
 from fedvault.formats.encoding import Name, Text
-from fedvault.formats.masking import DEFAULT_DELTA_BITS, DeltaBits
+from fedvault.formats.masking import DeltaBits
 from fedvault.formats.plans import Plan
 from fedvault.ledger.config_rules import check_name, check_unique
 from fedvault.ledger.proposals.governance_changes import MAX_NODES_PER_MEMBER
@@ -61,7 +61,7 @@ class AggregationSettings(Document, frozen=True):
     accept_reading_inspectors: bool = False
     initial_bound: Bound | None = None
     replayer: Name | None = None
-    delta_bits: DeltaBits = DEFAULT_DELTA_BITS
+    delta_bits: DeltaBits | None = None
 
 
 class StorageSettings(Document, frozen=True):

@@ -11,7 +11,9 @@ from fedvault.errors import InvalidInputError
 from fedvault.formats import governance as formats
 from fedvault.formats.blobs import MODEL_MEMBER, Code
 from fedvault.formats.config import MEMBER_ROLES, Auditor, Config, Group, Inspector, Member
+from fedvault.formats.genesis import Genesis
 from fedvault.formats.masking import MaskedRound
+from fedvault.formats.model_formats import select_default_delta_bits
 from fedvault.formats.plans import Plan
 from fedvault.formats.requests import MaskedRoundQuery
 from fedvault.formats.round_ids import DEFAULT_TASK
@@ -160,13 +162,21 @@ def _list_participant_changes(
         yield formats.SetParticipants(task, added, tuple(draft.removed_participants))
 
 
-def _list_privacy_changes(config: Config, change: formats.SetPrivacy) -> Iterator[formats.SetPrivacy]:
-    """A task that becomes masked gets the default replayer."""
+def _list_privacy_changes(
+    genesis: Genesis, config: Config, change: formats.SetPrivacy
+) -> Iterator[formats.SetPrivacy]:
+    """A task that becomes masked gets the default `replayer` and `delta_bits`."""
     if change.privacy and change.privacy == config.for_task(change.task).rounds.privacy:
         raise InvalidInputError(f"the task {change.task!r} is already {change.privacy}")
     if change.privacy == "masked":
         selected = config.for_task(change.task)
-        yield replace(change, replayer=change.replayer or select_default_replayer(selected))
+        delta_bits = select_default_delta_bits(genesis.get_definition(selected).spec)
+        yield replace(
+            change,
+            replayer=change.replayer or select_default_replayer(selected),
+            delta_bits=change.delta_bits
+            or (None if delta_bits == selected.rounds.delta_bits else delta_bits),
+        )
     elif change != formats.SetPrivacy(change.task):
         yield change
 
@@ -219,7 +229,7 @@ async def resolve_changes(ledger: LedgerClient, draft: Draft) -> list[formats.Ch
     privacy, assignments = take_privacy_change(task, draft.parameters)
     result = apply_changes(config, config, changes)
     changes += _list_participant_changes(result, draft, task, weights, privacy)
-    changes += () if draft.new_task else _list_privacy_changes(result, privacy)
+    changes += () if draft.new_task else _list_privacy_changes(ledger.genesis, result, privacy)
     changes += [formats.SetWeight(name, weight, task) for name, weight in weights.items()]
     changes += [
         formats.EditOrganization(name, (formats.SetKey(key_name, new_key.public_key),))

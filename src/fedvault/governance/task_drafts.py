@@ -17,7 +17,8 @@ from fedvault.formats.config import (
     TaskParticipant,
 )
 from fedvault.formats.definitions import TaskDefinition
-from fedvault.formats.masking import DEFAULT_DELTA_BITS
+from fedvault.formats.masking import MAX_DELTA_BITS
+from fedvault.formats.model_formats import select_default_delta_bits
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.thresholds import compute_default_min_updates
 from fedvault.ledger.config_rules import check_name
@@ -73,7 +74,8 @@ def draft_task(
         privacy="masked" if is_masked else "plaintext",
         initial_bound=privacy.initial_bound,
         replayer=privacy.replayer or (select_default_replayer(config) if is_masked else None),
-        delta_bits=privacy.delta_bits or DEFAULT_DELTA_BITS,
+        delta_bits=privacy.delta_bits
+        or (select_default_delta_bits(task.spec) if is_masked else MAX_DELTA_BITS),
     )
     settings = Task(task.name, definition=definition, participants=participants)
     return formats.CreateTask(TaskConfig(settings, config.rule, config.update_readers, rounds))

@@ -21,7 +21,7 @@ from fedvault.formats.config import (
 )
 from fedvault.formats.genesis import Genesis
 from fedvault.formats.masking import (
-    DEFAULT_DELTA_BITS,
+    MAX_DELTA_BITS,
     MAX_TRAINER_COUNT,
     MIN_MASKED_ELEMENT_COUNT,
     MIN_TRAINER_COUNT,
@@ -267,7 +267,7 @@ def _check_inspectors(config: Config) -> None:
 def _check_privacy(config: Config, previous: Config | None) -> None:
     suffix, rounds, trainer_count = describe_task(config.task.name), config.rounds, len(config.trainers)
     if not config.is_masked:
-        delta_bits = None if rounds.delta_bits == DEFAULT_DELTA_BITS else rounds.delta_bits
+        delta_bits = None if rounds.delta_bits == MAX_DELTA_BITS else rounds.delta_bits
         values = {
             "initial_bound": rounds.initial_bound,
             "replayer": rounds.replayer,
@@ -320,10 +320,10 @@ def check_masked_models(genesis: Genesis, config: Config, previous: Config | Non
                 f"use a larger adapter, {PLAINTEXT_REMEDY}",
             )
             _require(
-                not get_model_format(spec).nonnegative or item.rounds.delta_bits == DEFAULT_DELTA_BITS,
+                not get_model_format(spec).nonnegative or item.rounds.delta_bits == MAX_DELTA_BITS,
                 f"aggregation.delta_bits{suffix}",
                 item.rounds.delta_bits,
-                f"{DEFAULT_DELTA_BITS} for a model with running statistics, because fewer bits round a "
+                f"{MAX_DELTA_BITS} for a model with running statistics, because fewer bits round a "
                 "variance by more than its value",
             )
 

@@ -1,9 +1,11 @@
 """The founding of a local cluster with masked rounds."""
 
+import numpy as np
 import pytest
 
 from fedvault.adapters.reader import create_spec
 from fedvault.errors import InvalidInputError
+from fedvault.formats.model_formats import select_default_delta_bits
 from fedvault.founding.settings import convert_settings
 from fedvault.home.directory import Home
 from fedvault.local_cluster.creation import create_cluster
@@ -79,6 +81,31 @@ def test_delta_of_8_bits_is_refused_only_for_running_statistics(tmp_path):
         create_cluster(tmp_path / "cluster", settings, *create_spec(model), 3000).config.rounds.delta_bits
         == 8
     )
+
+
+@pytest.mark.parametrize(
+    ("column_count", "aggregation", "expected"),
+    [
+        (2**19, {}, 8),
+        (2**19 - 1, {}, 16),
+        (2**19, {"delta_bits": 16}, 16),
+        (2**19, {"privacy": "plaintext"}, 16),
+    ],
+)
+def test_large_adapter_has_8_delta_bits_by_default(tmp_path, column_count, aggregation, expected):
+    members = [{"name": f"member-{index:02}", "storage_nodes": 2} for index in range(4)]
+    settings = convert_settings({"members": members, "aggregation": aggregation})
+    model = load_layout(write_small_layout(tmp_path, column_count))
+    assert create_cluster(tmp_path / "cluster", settings, *model, 3000).config.rounds.delta_bits == expected
+
+
+def test_large_model_that_may_have_running_statistics_has_16_delta_bits_by_default(tmp_path):
+    state = create_state() | {"large.weight": np.ones((2**11, 2**11), np.float16)}
+    assert select_default_delta_bits(create_spec(save_checkpoint(tmp_path, state))[0]) == 16
+    save_checkpoint(tmp_path, {name: item for name, item in state.items() if "running" not in name})
+    assert select_default_delta_bits(create_spec(tmp_path)[0]) == 8
+    (tmp_path / "config.json").unlink()
+    assert select_default_delta_bits(create_spec(tmp_path / "model.safetensors")[0]) == 16
 
 
 def test_weights_that_g_members_expose_are_refused_only_with_masks(tmp_path):
