@@ -9,7 +9,6 @@ from statistics import median_low
 import numpy as np
 from blake3 import blake3
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.msgpack import encode
 
 CONTEXT, NORM, CLIP_FACTOR, _, SEED_HASHES, ATTEMPT, PROJECTION, _ = range(8)
@@ -101,13 +100,14 @@ def list_seed_mismatches(maskings, trainers):
 
 
 def expand_seed(seed, element_count, slice_elements):
-    parts = (
-        AESGCM(seed).encrypt(index.to_bytes(12), bytes(4 * min(slice_elements, element_count - start)), None)[
-            :-16
-        ]
-        for index, start in enumerate(range(0, element_count, slice_elements))
-    )
-    return np.frombuffer(b"".join(parts), "<u4")
+    parts = []
+    for index, start in enumerate(range(0, element_count, slice_elements)):
+        counters = np.full((math.ceil(min(slice_elements, element_count - start) / 4), 2), index, "<u8")
+        counters[:, 0] = np.arange(len(counters))
+        parts.append(
+            Cipher(algorithms.AES(seed), modes.CBC(bytes(16))).decryptor().update(counters.tobytes())
+        )
+    return np.frombuffer(b"".join(parts), "<u4", element_count)
 
 
 def unmask_sum(total, maskings, trainers, seeds, slice_elements):

@@ -13,7 +13,7 @@ from fedvault.masking.projection import add_projections, is_within_limit, projec
 from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.scratch import get_scratch
 from fedvault.masking.seeds import Mask, check_seeds, compute_challenge, list_masks, negate_masks
-from fedvault.masking.streams import Words, add_masks
+from fedvault.masking.streams import CACHED_CALL_WORDS, Words, add_masks
 
 # `map`, or the `map` of a thread pool.
 MapFunction: TypeAlias = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
@@ -26,7 +26,7 @@ def _project_masks(challenge: bytes, masks: list[Mask], element_count: int, inde
         elements = slices.locate_elements(index)
         words = get_scratch("words", elements.stop - elements.start, np.uint32)
         words[:] = 0
-        add_masks(words, index, masks)
+        add_masks(words, index, masks, CACHED_CALL_WORDS)
         return elements.start, words
 
     return project_slices(challenge, map(expand_slice, indexes))

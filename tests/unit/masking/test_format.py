@@ -1,6 +1,7 @@
 """docs/masking.md, implemented without the product's kernels, gives the product's bits."""
 
 import math
+import struct
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
@@ -13,6 +14,7 @@ from msgspec.msgpack import encode
 
 from fedvault.masking.projection import add_projections, project_each_slice, project_slices
 from fedvault.masking.sender import list_pair_masks
+from fedvault.masking.streams import add_masks
 from fedvault.masking.sums import sum_squares
 from tests.support.masked_arithmetic import MaskedArithmetic, create_config, get_secret
 
@@ -43,11 +45,26 @@ def compute_projection(challenge, words):
     return (inner @ expand_matrix("outer-projection", len(inner))).astype("<u4").tobytes()
 
 
+def expand_slice_mask(seed, index, count):
+    """CBC decrypts each block by itself, and XORs the result with the previous block."""
+    counters = b"".join(struct.pack("<QQ", number, index) for number in range(math.ceil(count / 4)))
+    blocks = Cipher(algorithms.AES(seed), modes.ECB()).decryptor().update(counters)
+    return np.frombuffer(blocks, "<u4", count) ^ np.frombuffer(bytes(16) + counters, "<u4", count)
+
+
 def expand_mask(seed, count):
-    """GCM encrypts with the counters from 2 on."""
-    counters = (index.to_bytes(12) + (2).to_bytes(4) for index in range(math.ceil(count / SLICE_ELEMENTS)))
-    stream = b"".join(expand_keystream(seed, counter, 4 * SLICE_ELEMENTS) for counter in counters)
-    return np.frombuffer(stream, "<u4", count).astype(np.int64)
+    indexes = range(math.ceil(count / SLICE_ELEMENTS))
+    parts = [expand_slice_mask(seed, index, SLICE_ELEMENTS) for index in indexes]
+    return np.concatenate(parts)[:count].astype(np.int64)
+
+
+@pytest.mark.parametrize("call_words", [None, 1, 1000, 2**16])
+@pytest.mark.parametrize("count", [1, 4000, 2**17 + 3])
+def test_masks_are_independent_of_the_call_length(count, call_words):
+    words, seeds = create_words(count).copy(), (bytes(32), CHALLENGE)
+    expected = words + expand_slice_mask(seeds[0], 300, count) - expand_slice_mask(seeds[1], 300, count)
+    add_masks(words, 300, list(zip(seeds, (1, -1), strict=True)), call_words)
+    assert np.array_equal(words, expected)
 
 
 @pytest.mark.parametrize("magnitude", [2**15, 2**15 + 1, 2**17 + 1, 2**31])
