@@ -3,9 +3,11 @@
 A session's TLS runs end to end in a stream, so a gateway can only delay or end it. The rules are:
 
 1. A session takes the first gateway that has not failed for its server. Once all have, each gets a new turn.
+   The gateway on the server's own port is first, because any other would add a crossing of two links.
    A gateway to which the last connection attempt has failed comes last, and is retried in the background.
 2. A gateway fails for a server if it opens no stream, or if the session breaks or ends before its calls.
-   A gateway can imitate a proxy's reset and a server's restart, so those count too.
+   A gateway can imitate a proxy's reset and a server's restart, so those count too, except for the end of a
+   session with a server on the gateway's own port, which its member could end anyway.
 3. It also fails if a handshake or an echo is late while few bodies arrive through it. That covers a stall,
    a delay and a throttle. The server's timeout then doubles, since the server or the link may be the cause.
 4. When a handshake ends, the gateways that had failed for that server move to the end of the order.
@@ -126,7 +128,7 @@ class Tunnel:
         self._counted_bytes = peer.body_bytes
         self._echo: PendingCall | None = None
         self._echo_check_count = self._echo_start_bytes = 0
-        self._has_failed = False
+        self._has_failed = self._has_handshake = False
         # Without a pinned key, the gateway itself can end the handshake and answer the echoes.
         self._is_pinned = peer.public_key != ANY_SERVER_KEY
 
@@ -178,11 +180,13 @@ class Tunnel:
 
     def record_handshake(self) -> None:
         if self._is_pinned:
+            self._has_handshake = True
             self._owner.demote_gateways(self._route.failed - {self._gateway})
 
     def record_failure(self, *, is_timeout: bool = False) -> None:
         """Send the server's next session through another gateway."""
-        if self._has_failed:
+        is_own_port = self._has_handshake and self.gateway_address == self._peer.address
+        if self._has_failed or (is_own_port and not is_timeout):
             return
         route, self._has_failed = self._route, True
         route.failed.add(self._gateway)
@@ -273,7 +277,12 @@ class Gateways:
         causes = []
         for gateway in self._gateways:
             gateway.retry_if_unreachable()
-        for gateway in sorted(self._gateways, key=lambda item: (item.is_unreachable, item in route.failed)):
+
+        def get_rank(gateway: _Gateway) -> tuple[bool, ...]:
+            is_own_port = gateway.endpoint.address == peer.address and peer.public_key != ANY_SERVER_KEY
+            return gateway.is_unreachable, gateway in route.failed, not is_own_port
+
+        for gateway in sorted(self._gateways, key=get_rank):
             tunnel = Tunnel(self, gateway, route, peer)
             try:
                 async with asyncio.timeout(timeout := tunnel.timeout):

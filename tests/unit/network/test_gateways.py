@@ -228,6 +228,20 @@ async def test_client_leaves_a_gateway_that_ends_an_old_session_at_a_request(clo
 
 
 @run_async
+async def test_server_on_a_gateways_port_is_reached_through_that_gateway_also_after_a_reset():
+    async with start_network(2) as network:
+        endpoint = create_endpoint(network.servers[1].address)
+        for _ in range(2):
+            await transfer_body(network.pool, endpoint)
+            call = asyncio.create_task(transfer_body(network.pool, endpoint))
+            await asyncio.sleep(0)
+            for multiplexer in network.gateways[1].multiplexers:
+                multiplexer.connection.close(UnavailableError("reset"))
+            await call
+        assert not network.gateways[0].seen
+
+
+@run_async
 async def test_client_leaves_a_gateway_that_refuses_it_in_the_name_of_an_unpinned_server():
     async with start_network(2, limits=Limits(gateway_timeout=600)) as network:
         impostor = Server(OTHER_KEY, handle_call, Echo, find_identity={GATEWAY_KEY.public_key: CLIENT}.get)
