@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedvault.formats.blobs import Blob, BlobHeader
-from fedvault.formats.storage_requests import ForwardStripes
+from fedvault.formats.storage_requests import FailedIndexes, ForwardStripes
 from fedvault.ledger.storage.placement import select_nodes
 from fedvault.remote.shard_writer import rank_upload_nodes
 from fedvault.shards.geometry import Geometry
@@ -38,6 +38,29 @@ def test_payload_crosses_the_link_once(create_cluster, tmp_path, slice_count):
     check_round(cluster)
 
 
+def test_each_gateways_own_nodes_forward_and_a_dead_holder_is_replaced(create_cluster, tmp_path):
+    cluster = create_slow_trainer(create_cluster, tmp_path, 160)
+    config, gateway_members = cluster.genesis.config, ["member-02", "member-03"]
+    length = write_update(cluster, tmp_path / "update")
+    ranking = rank_upload_nodes(config, cluster.genesis.consortium_id, 1, MEMBER)
+    holders = [config.nodes[node_id].name for node_id in select_nodes(config, config.storage, (), ranking, 6)]
+    cluster.kill(dead_name := next(name for name in holders if name.startswith("member-01")))
+    gateways = ",".join(config.validator_endpoints[name].address for name in gateway_members)
+    cluster.run_cli("submit", tmp_path / "update", "--round", 1, "--gateway", gateways, home=MEMBER)
+    forwarded_bytes = {
+        member: sum(
+            cluster.get_status(name).gauges.get("forwarded_bytes_total", 0)
+            for name in cluster.list_names("storage", member=member)
+            if name != dead_name
+        )
+        for member in cluster.members
+    }
+    # Five of the six shards have 2.5 times the length.
+    assert sum(forwarded_bytes.values()) > 2.6 * length
+    assert sorted(sorted(forwarded_bytes, key=forwarded_bytes.get)[-2:]) == gateway_members
+    check_round(cluster)
+
+
 @pytest.mark.parametrize("behavior", ["forward_nothing", "forward_wrong_bytes", "stall_forwarding"])
 def test_faulty_forwarders_cost_only_time(create_cluster, tmp_path, behavior):
     cluster = create_slow_trainer(create_cluster, tmp_path, 280)
@@ -61,12 +84,13 @@ def test_node_forwards_only_the_callers_masked_update_of_the_open_round(create_c
     stripe = bytes(2 * Geometry(header).chunk_bytes)
 
     def forward_stripe(caller=MEMBER, body=stripe, **changes):
-        return call_node(cluster, (caller, "client"), replace(request, **changes), None, body=body)
+        return call_node(cluster, (caller, "client"), replace(request, **changes), FailedIndexes, body=body)
 
     if privacy == "plaintext":
         assert get_error_code(forward_stripe) == "unauthorized"
         return
-    assert forward_stripe() is None
+    # No holder has an open upload, and the reply follows the first two refusals.
+    assert len(forward_stripe()) >= 2
     for expected_code, options in [
         ("unauthorized", {"caller": "member-01"}),
         ("unauthorized", {"blob": Blob(replace(header, round_id=0), bytes(32))}),
@@ -80,7 +104,7 @@ def test_node_forwards_only_the_callers_masked_update_of_the_open_round(create_c
         assert get_error_code(forward_stripe, **options) == expected_code, options
     # The node forwards 8 payloads of 2 stripes in a round.
     for _ in range(15):
-        assert forward_stripe() is None
+        assert forward_stripe()
     assert get_error_code(forward_stripe) == "no_capacity"
     cluster.run_round()
-    assert forward_stripe(blob=Blob(replace(header, round_id=2), bytes(32))) is None
+    assert forward_stripe(blob=Blob(replace(header, round_id=2), bytes(32)))

@@ -66,6 +66,7 @@ def forward_nothing():
     async def forward_stripes(forwarder, request, body):
         record_fault()
         forwarder.release_stripes(request, body)
+        return ()
 
     Forwarder.forward_stripes = forward_stripes
 
@@ -75,7 +76,7 @@ def forward_wrong_bytes():
     async def forward_stripes(original, forwarder, request, body):
         record_fault()
         body[-1] ^= 1
-        await original(forwarder, request, body)
+        return await original(forwarder, request, body)
 
 
 def stall_forwarding():

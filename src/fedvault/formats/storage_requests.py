@@ -47,12 +47,18 @@ class ForwardStripes(Struct, frozen=True, tag="forward_stripes"):
     """A request to send each of `holders` its chunks of some stripes of a masked update.
 
     From the update's sender to any storage node. The body has each data shard's chunks from `first_stripe`
-    on, shard after shard. Reply: None, which proves nothing.
+    on, shard after shard. Reply: FailedIndexes, which proves nothing. It waits for `data_shards` holders,
+    and if the window `is_last`, briefly for the others.
     """
 
     blob: Blob
     holders: Annotated[tuple[Unsigned | None, ...], Meta(max_length=MAX_SHARD_COUNT)]
     first_stripe: Unsigned
+    is_last: bool = False
+
+
+# The shard indexes whose holders have refused their chunks, or could not be reached.
+FailedIndexes: TypeAlias = Annotated[tuple[Unsigned, ...], Meta(max_length=MAX_SHARD_COUNT)]
 
 
 def get_upload_claim(request: StoreShard | StoreRepairedShard) -> ReceiptClaim:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -41,6 +41,8 @@ SLOW_START_ROUND_TRIPS = 8
 MIN_SILENT_NODES = 2
 # All renewals of an upload's receipts together may take this long.
 RENEWAL_TIMEOUT_SECONDS = 5.0
+
+ForwardFunction = Callable[[Mapping[int, StorageNode], Callable[[int], bool]], Awaitable[dict[int, Receipt]]]
 
 
 def rank_upload_nodes(config: Config, consortium_id: bytes, round_id: RoundId, member: str) -> list[int]:
@@ -82,7 +84,9 @@ class Upload:
     A receipt counts its node's starts, so one that seems invalid is checked again with `read_head`.
     `renew(node, shard_index)` gets a new receipt, without a transfer, from a node that has the shard.
 
-    `forward(holders)`, by shard index, runs once before any `send`, and returns the receipts that it got.
+    `forward(holders, replace_holder)` runs once before any `send`, and returns the receipts that it got.
+    `holders` and the receipts are by shard index. `replace_holder(shard_index)` changes `holders` if it can,
+    and returns whether it has.
     """
 
     consortium_id: bytes
@@ -95,7 +99,7 @@ class Upload:
     read_head: Callable[[], Awaitable[Head | None]] | None = None
     renew: Callable[[StorageNode, int], Awaitable[Receipt]] | None = None
     is_excused: Callable[[Source], bool] = lambda _: False
-    forward: Callable[[dict[int, StorageNode]], Awaitable[dict[int, Receipt]]] | None = None
+    forward: ForwardFunction | None = None
     receipts: dict[int, Receipt] = field(default_factory=dict)
     # By shard index: the nodes whose receipts were discarded since the last call of `complete`.
     _former_holders: dict[int, int] = field(default_factory=dict)
@@ -320,16 +324,35 @@ class Upload:
         if (forward := self.forward) is None:
             return
         self.forward, stored, node_ids = None, self._stored_indexes or {}, self.plan_holders(config)
-        indexes, holders = range(self.blob.header.code.shard_count), dict[int, int]()
+        header, holders, tried = self.blob.header, dict[int, StorageNode](), set(node_ids)
         for node_id in sorted(node_ids, key=lambda item: not stored.get(item)):
-            free_indexes = [index for index in indexes if index not in holders]
-            holders[min(stored.get(node_id, set()).intersection(free_indexes) or free_indexes)] = node_id
+            free_indexes = [index for index in range(header.code.shard_count) if index not in holders]
+            index = min(stored.get(node_id, set()).intersection(free_indexes) or free_indexes)
+            holders[index] = config.nodes[node_id]
+
+        def replace_holder(index: int) -> bool:
+            """A holder with the pieces of an earlier call keeps its shard, and gets the rest directly."""
+            ranking = rank_upload_nodes(config, self.consortium_id, header.round_id, header.member)
+            failure_counts = count_by_owner(
+                config, tried.difference(item.node_id for item in holders.values())
+            )
+            failure_counts[config.node_owners[holders[index].node_id].name] += 1
+            untried = [item for item in self._rank_candidates(config, ranking) if item not in tried]
+            untried.sort(key=lambda item: failure_counts[config.node_owners[item].name])
+            others = [node.node_id for key, node in holders.items() if key != index]
+            if index not in stored.get(holders[index].node_id, ()):
+                for node_id in select_nodes(config, self.storage, others, untried, 1):
+                    tried.add(node_id)
+                    holders[index] = config.nodes[node_id]
+                    return True
+            return False
+
+        receipts = await forward(holders, replace_holder)
         # The direct transfers continue on the same nodes.
-        self._stored_indexes = stored | {node_id: {index} for index, node_id in holders.items()}
-        receipts = await forward({index: config.nodes[node_id] for index, node_id in holders.items()})
+        self._stored_indexes = stored | {node.node_id: {index} for index, node in holders.items()}
         for index, receipt in receipts.items():
             with suppress(FedvaultError):
-                await self._add_receipt(config, holders[index], index, receipt)
+                await self._add_receipt(config, holders[index].node_id, index, receipt)
 
     async def _check_refusals(self, has_refusal: asyncio.Event) -> None:
         while await has_refusal.wait():

@@ -1,8 +1,9 @@
 """Signing, uploading and certifying an update. The caller decides whether it may be signed."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
+from itertools import chain, zip_longest
 from statistics import median_low
 
 from fedvault.aggregation.partitions import plan_partitions
@@ -13,12 +14,13 @@ from fedvault.errors import RefusedError
 from fedvault.formats import requests
 from fedvault.formats.blobs import Receipt, list_holders
 from fedvault.formats.blocks import RecordProof
-from fedvault.formats.config import Config, StorageNode
+from fedvault.formats.config import Config, Endpoint, StorageNode
 from fedvault.formats.encoding import encode
 from fedvault.formats.round_records import MaskedUpdateRecord, UpdateRecord
 from fedvault.formats.statements import MemberSignature, SignedStatement, Statement, sign_statement
 from fedvault.ledger.access.authorization import check_round_open
 from fedvault.ledger.heads import Head
+from fedvault.ledger.storage.placement import rank_nodes
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.certification import certify_blob, check_authorization
 from fedvault.remote.forwarded_uploads import ForwardedUpload
@@ -168,6 +170,7 @@ class _ShardSender:
     def __init__(self, session: Session, head: Head, encoded: EncodedUpdate, signed: SignedStatement) -> None:
         self._pool, self._encoded, self._signed = session.pool, encoded, signed
         self._uploads, self._config = session.uploads, head.config
+        self._consortium_id = session.genesis.consortium_id
         self._gateways = session.gateways.addresses if session.gateways else ()
         self.statement = None if encoded.masker else encoded.statement
         self._holders: list[int | None] = [None] * encoded.shards.geometry.shard_count
@@ -222,12 +225,33 @@ class _ShardSender:
         self._acknowledged_indexes.add(index)
         self._record_holder(node.node_id, index)
 
-    async def forward_shards(self, holders: dict[int, StorageNode]) -> dict[int, Receipt]:
-        """A gateway's own nodes are the preferred forwarders, because its link has the bytes anyway."""
-        request = requests.StoreShard(self._signed, 0, self._encoded.shards.table)
-        nodes = (node.endpoint for node in self._config.nodes.values() if node.state == "active")
-        upload = ForwardedUpload(self._uploads, request, holders, partial(_read_range, self._encoded))
-        receipts = await upload.run([node for node in nodes if node.address in self._gateways])
+    def _list_gateway_nodes(self) -> list[Endpoint]:
+        """Return the nodes on the gateways' ports, alternating between the gateways.
+
+        As forwarders they get the bytes without a second crossing of a link.
+        """
+        config, header = self._config, self._encoded.statement.blob.header
+        ranking = rank_nodes(config, self._consortium_id, header.round_id, header.member)
+        endpoints = [config.nodes[node_id].endpoint for node_id in ranking]
+        groups = [[item for item in endpoints if item.address == address] for address in self._gateways]
+        return list(filter(None, chain.from_iterable(zip_longest(*groups))))
+
+    async def forward_shards(
+        self, holders: Mapping[int, StorageNode], replace_holder: Callable[[int], bool]
+    ) -> dict[int, Receipt]:
+        """The trainers start at different stripes, so that no committee gets all of their slices at once."""
+        encoded, trainers = self._encoded, list(self._config.trainers)
+        request = requests.StoreShard(self._signed, 0, encoded.shards.table)
+        rank, stripe_count = trainers.index(encoded.statement.member), encoded.shards.geometry.stripe_count
+        upload = ForwardedUpload(
+            self._uploads,
+            request,
+            holders,
+            replace_holder,
+            partial(_read_range, encoded),
+            rank * stripe_count // len(trainers),
+        )
+        receipts = await upload.run(self._list_gateway_nodes())
         for index in receipts:
             self._record_receipt(holders[index], index)
         return receipts

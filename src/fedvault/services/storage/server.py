@@ -197,8 +197,7 @@ class StorageServer:
                 self._reads.freshness.start_barrier()
             return receipt
         if isinstance(request, storage.ForwardStripes):
-            await self._forwarder.forward_stripes(request, call.body)
-            return None
+            return await self._forwarder.forward_stripes(request, call.body)
         if call.body:
             return await self._uploads.store(call.body)
         peer = await self._identify_peer(call.peer_key, request)

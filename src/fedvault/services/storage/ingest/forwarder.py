@@ -2,12 +2,11 @@
 
 import asyncio
 from collections import Counter
-from contextlib import suppress
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.blobs import BlobHeader, Receipt, ReceiptClaim
 from fedvault.formats.config import Endpoint, Identity
-from fedvault.formats.storage_requests import ForwardStripes, StoreShardPiece
+from fedvault.formats.storage_requests import FailedIndexes, ForwardStripes, StoreShardPiece
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.tasks import start_background_task
 from fedvault.services.storage.access import STATE_WAIT_SECONDS
@@ -103,16 +102,17 @@ class Forwarder:
         self._member_bytes[request.blob.header.member] -= len(body)
 
     def _start_piece(
-        self, holder: Endpoint, piece: StoreShardPiece, chunks: memoryview
+        self, holder: Endpoint, piece: StoreShardPiece, chunks: memoryview, failed_indexes: list[int]
     ) -> "asyncio.Task[None]":
         member, size = piece.claim.blob.header.member, len(chunks)
 
         async def send_piece() -> None:
             try:
-                with suppress(FedvaultError):
-                    timeout = compute_transfer_timeout(size)
-                    await self._node.pool.call(holder, piece, Receipt | None, body=chunks, timeout=timeout)
-                    self._node.counters["forwarded_bytes"] += size
+                timeout = compute_transfer_timeout(size)
+                await self._node.pool.call(holder, piece, Receipt | None, body=chunks, timeout=timeout)
+                self._node.counters["forwarded_bytes"] += size
+            except FedvaultError:
+                failed_indexes.append(piece.claim.shard_index)
             finally:
                 self._member_bytes[member] -= size
                 self._lag_bytes -= Counter({(member, holder): size})
@@ -121,7 +121,7 @@ class Forwarder:
         self._lag_bytes[member, holder] += size
         return start_background_task(send_piece())
 
-    async def forward_stripes(self, request: ForwardStripes, body: memoryview) -> None:
+    async def forward_stripes(self, request: ForwardStripes, body: memoryview) -> FailedIndexes:
         """Return once all but `parity_shards` of the holders have answered. The other pieces continue."""
         if not body:
             raise InvalidInputError("the request has no stripes as its body")
@@ -130,17 +130,17 @@ class Forwarder:
             shards = await asyncio.to_thread(_encode_chunks, geometry, body)
         finally:
             self.release_stripes(request, body)
-        pending, nodes = set(), self._node.replica.config.nodes
+        pending, failed_indexes, nodes = set(), list[int](), self._node.replica.config.nodes
         for index, node_id in enumerate(request.holders):
             if (
                 node_id in nodes
                 and self._lag_bytes[header.member, nodes[node_id].endpoint] < MAX_HOLDER_LAG_BYTES
             ):
                 piece = StoreShardPiece(ReceiptClaim(request.blob, index, 0), request.first_stripe)
-                pending.add(self._start_piece(nodes[node_id].endpoint, piece, shards[index]))
-        is_last = request.first_stripe + len(shards[0]) // geometry.chunk_bytes == geometry.stripe_count
+                pending.add(self._start_piece(nodes[node_id].endpoint, piece, shards[index], failed_indexes))
         del shards
         while len(pending) > header.code.parity_shards:
             _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-        if pending and is_last:
+        if pending and request.is_last:
             await asyncio.wait(pending, timeout=LAST_STRIPES_GRACE_SECONDS)
+        return tuple(failed_indexes)

@@ -1,0 +1,100 @@
+"""A forwarded upload's holders and forwarders, which a pool simulates."""
+
+import asyncio
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from fedvault.errors import UnavailableError
+from fedvault.formats.blobs import Blob, BlobHeader, Code, PayloadShape, Receipt
+from fedvault.formats.config import Endpoint
+from fedvault.formats.requests import StoreShard
+from fedvault.formats.signatures import SigningKey
+from fedvault.network.pool import ConnectionPool
+from fedvault.remote import forwarded_uploads
+from fedvault.remote.forwarded_uploads import MAX_OPENING_COUNT, ForwardedUpload
+from fedvault.remote.transfers import Transfers
+from fedvault.shards.geometry import Geometry
+from fedvault.transfers.scheduler import UPLOAD
+
+BLOB = Blob(BlobHeader(1, "north", PayloadShape(64, 2**23, 4), Code(2, 4)), bytes(32))
+GEOMETRY = Geometry(BLOB.header)
+NODES = [SimpleNamespace(node_id=index, endpoint=Endpoint(f"n{index}:1", bytes(32))) for index in range(9)]
+
+
+class SimulatedNodes(ConnectionPool):
+    """`faults` has "dead" or "silent" by node id. `on_window(count)` precedes each forwarded window."""
+
+    def __init__(self, faults=(), on_window=lambda count: None):
+        super().__init__(SigningKey(bytes(32)))
+        self.faults, self.on_window, self.false_reports = dict(faults), on_window, ()
+        self.stripes, self.opening_counts, self.first_stripes = {}, Counter(), []
+
+    async def call(self, endpoint, request, response_type, body=b"", **options):
+        node_id = next(node.node_id for node in NODES if node.endpoint == endpoint)
+        await asyncio.sleep(3600 if self.faults.get(node_id) == "silent" else 0)
+        if node_id in self.faults:
+            raise UnavailableError("refused")
+        if isinstance(request, StoreShard):
+            self.opening_counts[node_id] += 1
+            stripes = self.stripes.setdefault(node_id, set())
+            missing = bytes(stripe not in stripes for stripe in GEOMETRY.stripes)
+            return missing if any(missing) else Receipt(node_id, bytes(64))
+        self.on_window(len(self.first_stripes))
+        self.first_stripes.append(first := request.first_stripe)
+        failed_indexes = list(self.false_reports)
+        for index, holder in enumerate(request.holders):
+            if holder in self.stripes and holder not in self.faults:
+                self.stripes[holder].update(range(first, first + len(body) // 2 // GEOMETRY.chunk_bytes))
+            elif holder is not None:
+                failed_indexes.append(index)
+        return tuple(failed_indexes)
+
+
+def run_upload(nodes, first_stripe=0):
+    """Return the ids of the nodes that have given receipts."""
+    holders, spares = dict(enumerate(NODES[:6])), NODES[6:8]
+
+    def replace_holder(index):
+        holders[index] = spares.pop(0) if (has_spare := bool(spares)) else holders[index]
+        return has_spare
+
+    async def read_range(index, start, end):
+        return bytes(end - start)
+
+    request = StoreShard(SimpleNamespace(statement=SimpleNamespace(blob=BLOB)), 0, b"")
+    arguments = Transfers(nodes, UPLOAD), request, holders, replace_holder, read_range, first_stripe
+    receipts = asyncio.run(ForwardedUpload(*arguments).run([NODES[8].endpoint]))
+    return sorted(receipt.node_id for receipt in receipts.values())
+
+
+def test_stripes_start_at_the_first_stripe_and_wrap_around():
+    nodes = SimulatedNodes()
+    assert run_upload(nodes, 30) == list(range(6))
+    assert nodes.first_stripes[0] == 30 and nodes.first_stripes[-1] < 30
+
+
+@pytest.mark.parametrize("fault", ["dead", "silent"])
+def test_holder_that_does_not_open_the_upload_is_replaced(fault, monkeypatch):
+    monkeypatch.setattr(forwarded_uploads, "GRACE_SECONDS", 0.05)
+    assert run_upload(SimulatedNodes({2: fault})) == [0, 1, 3, 4, 5, 6]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_holder_that_fails_during_the_upload_lacks_only_the_earlier_stripes(is_restarted):
+    def fail_holder(window_count):
+        if window_count == 2 and is_restarted:
+            del nodes.stripes[2]
+        elif window_count == 2:
+            nodes.faults[2] = "dead"
+
+    nodes = SimulatedNodes(on_window=fail_holder)
+    assert run_upload(nodes) == [0, 1, 3, 4, 5]
+    assert GEOMETRY.stripe_count / 2 < len(nodes.stripes[2 if is_restarted else 6]) < GEOMETRY.stripe_count
+
+
+def test_false_reports_of_failed_holders_replace_none_and_cost_few_tables():
+    (nodes := SimulatedNodes()).false_reports = tuple(range(64))
+    assert run_upload(nodes) == list(range(6))
+    assert max(nodes.opening_counts.values()) <= MAX_OPENING_COUNT + 1
