@@ -1,4 +1,4 @@
-"""Times an inspector's expansion of one update and of a burst, on threads and on its worker processes.
+"""Times an inspector's expansion of one update and of a burst.
 
 Run it with OPENBLAS_NUM_THREADS=1, as the server does. The stall is the event loop's longest delay.
 """
@@ -6,22 +6,18 @@ Run it with OPENBLAS_NUM_THREADS=1, as the server does. The stall is the event l
 import asyncio
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from statistics import median
 from types import SimpleNamespace
 
 import click
 
-from fedvault.errors import InvalidInputError
 from fedvault.formats.masking import PROJECTION_BYTES, MaskedRound, Masking
-from fedvault.masking.inspection import inspect_update
 from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.seeds import hash_seeds
 from fedvault.runtime.buffers import retain_freed_memory
 from fedvault.runtime.loop import run_event_loop
 from fedvault.runtime.tasks import start_tasks
-from fedvault.services.inspector.expansion import Expander, compute_worker_count
+from fedvault.services.inspector.expansion import Expander, Inspection, compute_worker_count
 from fedvault.services.workers import start_workers
 
 
@@ -43,8 +39,7 @@ async def time_requests(inspect, requests):
             stalls.append(time.monotonic() - before)
 
     async def time_request(request):
-        with suppress(InvalidInputError):
-            await inspect(*request)
+        await inspect(*request)
         return time.monotonic() - start_time
 
     async with start_tasks(watch_loop()):
@@ -52,30 +47,21 @@ async def time_requests(inspect, requests):
     return median(seconds), max(seconds), max(stalls)
 
 
-async def compare_designs(trainer_count, element_count, repeat_count):
+async def time_inspections(trainer_count, element_count, repeat_count):
     ones = dict.fromkeys((f"member-{index:03}" for index in range(trainer_count)), 1)
     parameters = MaskParameters(MaskedRound(1, bytes(32)), {}, ones, ones, element_count, 1.0, 16)
     requests, core_count = [create_request(parameters, member) for member in ones], compute_worker_count(1)
-    with (
-        start_workers(core_count, int) as workers,
-        ThreadPoolExecutor(core_count) as threads,
-        ThreadPoolExecutor(core_count + 1) as coordinators,
-    ):
+    with start_workers(core_count, int) as workers:
         expander = Expander(workers)
 
-        def inspect_on_threads(statement, seeds):
-            arguments = parameters, statement.member, statement.fingerprint, statement.masking, seeds
-            return asyncio.wrap_future(coordinators.submit(inspect_update, *arguments, threads.map))
+        def inspect(*request):
+            return expander.complete_inspection(Inspection(parameters, *request))
 
-        designs = {
-            "threads": inspect_on_threads,
-            "processes": lambda *request: expander.inspect_update(parameters, *request),
-        }
-        for name, inspect in [*designs.items()] * repeat_count:
+        for _ in range(repeat_count):
             half, last, stall = await time_requests(inspect, requests)
             single = (await time_requests(inspect, requests[:1]))[0]
             click.echo(
-                f"{core_count} {name}: one update {single:.3f} s; burst half {half:.2f} s, "
+                f"{core_count} cores: one update {single:.3f} s; burst half {half:.2f} s, "
                 f"last {last:.2f} s, stall {1000 * stall:.0f} ms"
             )
 
@@ -86,7 +72,7 @@ async def compare_designs(trainer_count, element_count, repeat_count):
 @click.option("--repeats", default=3, show_default=True)
 def main(trainers, elements, repeats):
     retain_freed_memory()
-    run_event_loop(compare_designs(trainers, elements, repeats))
+    run_event_loop(time_inspections(trainers, elements, repeats))
 
 
 if __name__ == "__main__":

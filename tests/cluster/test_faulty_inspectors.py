@@ -9,13 +9,14 @@ from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.home.identity import create_inspector_home
 from fedvault.local_cluster.creation import build_inspector_process
 from fedvault.local_cluster.ports import HOST
+from fedvault.remote.inspectors import ATTEMPT_SECONDS
 from tests.cluster.governance_support import execute_proposal, read_head
 from tests.cluster.harness import TIMEOUT, wait_until
 from tests.cluster.runbooks import open_runbook
 from tests.support import faulty_inspectors
 from tests.support.deferred_timeouts import defer_timeouts
 from tests.support.faulty_rounds import MANUAL_CLOSE
-from tests.support.faulty_servers import run_faulty
+from tests.support.faulty_servers import count_faults, run_faulty
 from tests.support.masked_rounds import INSPECTORS, MASKED, MaskedRound
 
 SETTINGS = {"aggregation": MASKED | {"inspectors": INSPECTORS}, "rounds": MANUAL_CLOSE}
@@ -116,6 +117,18 @@ def test_slow_inspector_gets_the_seeds_after_the_majority(shared_cluster):
         current.check_model()
     finally:
         shared_cluster.start()
+
+
+def test_late_inspector_stops_its_expansion_after_the_majority_and_keeps_the_seeds(shared_cluster):
+    name, current = INSPECTORS[0], MaskedRound(shared_cluster)
+    with run_faulty(shared_cluster, faulty_inspectors.stall_until_cancelled, [name]):
+        fault_count = count_faults(shared_cluster, name)
+        current.submit_updates()
+        wait_until(lambda: count_stored_updates(shared_cluster, name) == len(shared_cluster.members))
+        # It is the standby of 1 or 2 of the 4 updates. A request would otherwise last for ATTEMPT_SECONDS.
+        wait_until(lambda: count_faults(shared_cluster, name) >= fault_count + 2, timeout=ATTEMPT_SECONDS / 2)
+        current.close()
+        current.check_model()
 
 
 def test_submission_waits_while_a_majority_is_down_and_names_the_cause(shared_cluster):

@@ -70,12 +70,23 @@ def stall_heads():
 
 
 def stall_expansions(member):
-    @wrap_method(Expander, "inspect_update")
-    async def stall(original, expander, parameters, statement, seeds):
-        if statement.member == member:
+    @wrap_method(Expander, "complete_inspection")
+    async def stall(original, expander, inspection):
+        if inspection.member == member:
             record_fault()
             await asyncio.Event().wait()
-        await original(expander, parameters, statement, seeds)
+        await original(expander, inspection)
+
+
+def stall_until_cancelled():
+    """Record a fault for each expansion that its sender no longer awaits."""
+
+    @wrap_method(Expander, "complete_inspection")
+    async def stall(original, *arguments):
+        try:
+            await asyncio.Event().wait()
+        finally:
+            record_fault()
 
 
 def delay_syncs():

@@ -13,7 +13,8 @@ class InspectUpdate(Struct, frozen=True, tag="inspect_update"):
     """A sender's request for the approval of its masked update.
 
     Reply: the INSPECTION signature of `Statement.inspection_claim`, once the seeds are durable. With
-    `is_standby`, the inspector only stores the seeds, and replies None.
+    `is_standby`, the inspector only stores the seeds, and replies None. An inspection advances only while
+    a request waits for it, and a later request continues it.
     """
 
     signed: SignedStatement
@@ -36,6 +37,16 @@ class GetInvestigatedSeeds(RoundScoped, frozen=True, tag="get_investigated_seeds
     """An auditor's request for all seeds of one update, after an approved investigation. Reply: SeedList."""
 
     member: Name
+
+
+class ExpansionJob(Struct, frozen=True):
+    """The projection of the sum of `masks`, which are seeds and their signs, in a range of slices."""
+
+    challenge: Digest
+    masks: tuple[tuple[bytes, int], ...]
+    element_count: int
+    first_index: int
+    end_index: int
 
 
 InspectorRequest: TypeAlias = (

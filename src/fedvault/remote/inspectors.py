@@ -33,8 +33,6 @@ from fedvault.runtime.tasks import (
 # A repeated request joins the work of the first one, so this timeout only detects a lost connection.
 ATTEMPT_SECONDS = 60.0
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 1.0
-# After a majority has approved, the requests to the other inspectors continue for this long.
-LATE_APPROVAL_SECONDS = 60.0
 # The standbys are asked no sooner than this long after the first approval, unless an inspector fails.
 MIN_STANDBY_SECONDS = 0.5
 # An inspector whose copy of the ledger lags gives these refusals to a correct caller.
@@ -120,8 +118,9 @@ async def collect_approvals(
 ) -> tuple[MemberSignature, ...]:
     """Return the `approvals` of a MaskedUpdateRecord.
 
-    A standby stores the seeds, and expands them only once another inspector has failed or is late. Until
-    `is_needed` is set, the caller has other work, and an inspector may take twice as long as the first.
+    A standby stores the seeds, and expands them only once another inspector has failed or is late, and on
+    cores that its own senders leave idle. Until `is_needed` is set, the caller has other work, and an
+    inspector may take twice as long as the first.
     Raise the inspectors' RefusedError or InvalidInputError once their refusals leave no majority.
     """
     claim = signed.statement.inspection_claim
@@ -166,25 +165,33 @@ async def collect_approvals(
         if len(approvals) >= required_count or len(inspectors) - len(refusals) < required_count:
             is_settled.set()
 
+    async def send_seeds(name: str) -> None:
+        with suppress(FedvaultError):
+            await send_request(name, True)
+
     if not inspectors:
         raise InvalidInputError(f"round {signed.statement.round_id} pins no inspector")
     standbys = list_standbys(round_config, signed.statement)
-    tasks = [start_background_task(repeat_request(name, name in standbys)) for name in inspectors]
+    seed_tasks = [start_background_task(repeat_request(name, True)) for name in standbys]
+    asked_names = [name for name in inspectors if name not in standbys]
     try:
-        async with start_tasks(_follow_heads(ledger, has_failure)):
+        async with start_tasks(*(repeat_request(name, False) for name in asked_names)) as tasks:
+            tasks.append(asyncio.create_task(_follow_heads(ledger, has_failure)))
             await wait_for_first(
                 is_settled.wait(), has_failure.wait(), _wait_until_late(has_approval, is_needed)
             )
-            tasks += [start_background_task(repeat_request(name, False)) for name in standbys]
-            await is_settled.wait()
+            if not is_settled.is_set():
+                tasks += [asyncio.create_task(repeat_request(name, False)) for name in standbys]
+                await is_settled.wait()
     finally:
-        # Each further inspector that stores the seeds is one more source for their release.
-        delay = LATE_APPROVAL_SECONDS if len(approvals) >= required_count else 0
-        for task in tasks:
-            if not task.done():
-                asyncio.get_running_loop().call_later(delay, task.cancel)
+        if len(approvals) < required_count:
+            for task in seed_tasks:
+                task.cancel()
     if len(approvals) < required_count:
         raise _combine_refusals("the update", refusals)
+    # A cancelled request ends a late inspector's expansion. Its seeds are one more source for their release.
+    for name in set(asked_names) - approvals.keys() - refusals.keys():
+        start_background_task(send_seeds(name))
     return tuple(MemberSignature(*item) for item in sorted(approvals.items())[:required_count])
 
 

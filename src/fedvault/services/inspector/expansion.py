@@ -1,13 +1,18 @@
 """The expansion and projection of masks, in worker processes. Threads would contend (journal/2050)."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections import deque
+from collections.abc import Sequence
+from functools import partial
+from itertools import count
 
+from fedvault.errors import InvalidInputError
+from fedvault.formats.inspector_requests import ExpansionJob
 from fedvault.formats.statements import Statement
-from fedvault.masking.inspection import check_inspection, list_inspection_jobs
+from fedvault.masking.inspection import check_inspection, list_inspection_jobs, project_masks
 from fedvault.masking.rounds import MaskParameters
 from fedvault.runtime.host_resources import count_usable_cores
-from fedvault.runtime.tasks import gather_all
+from fedvault.runtime.tasks import ConditionWaiters
 from fedvault.services.workers import Worker
 
 MAX_WORKER_COUNT = 32
@@ -18,39 +23,101 @@ def compute_worker_count(process_count: int) -> int:
     return max(1, min(MAX_WORKER_COUNT, count_usable_cores() // process_count))
 
 
-def _run_job(state: object, job: Callable[[], bytes]) -> bytes:
-    return job()
+def run_job(state: object, job: ExpansionJob) -> bytes:
+    return project_masks(job)
+
+
+class Inspection:
+    """The progress of one claim's expansion, which outlasts its requests.
+
+    `is_standby` says that two other inspectors are expected to approve it. `earlier_count` counts the
+    sender's earlier inspections in the round.
+    """
+
+    _arrival_numbers = count()
+
+    def __init__(
+        self,
+        parameters: MaskParameters,
+        statement: Statement,
+        seeds: bytes,
+        *,
+        is_standby: bool = False,
+        earlier_count: int = 0,
+    ) -> None:
+        assert statement.masking is not None
+        self._parameters, self.member, self._masking = parameters, statement.member, statement.masking
+        jobs = list_inspection_jobs(parameters, self.member, statement.fingerprint, self._masking, seeds)
+        self.unassigned_jobs, self._job_count = deque(jobs), len(jobs)
+        # By the `first_index` of the job.
+        self.projections: dict[int, bytes] = {}
+        self.error: BaseException | None = None
+        # A standby starts at the end of the late inspector's queue, so that both rarely expand one update.
+        number = next(self._arrival_numbers)
+        self.priority = earlier_count, is_standby, -number if is_standby else number
+
+    @property
+    def is_complete(self) -> bool:
+        return len(self.projections) == self._job_count
+
+    def find_refusal(self) -> str | None:
+        """Call once it is complete."""
+        try:
+            check_inspection(self._parameters, self.member, self._masking, self.projections.values())
+        except InvalidInputError as error:
+            return str(error)
+        return None
 
 
 class Expander:
-    """Runs inspections in the order of their arrival, each on all of `workers`.
+    """Runs the awaited inspections in the order of their priority, each on all of `workers`.
 
-    A burst's first senders therefore continue at once, instead of all finishing together at its end.
+    A burst's first senders therefore continue at once, instead of all finishing together at its end. A
+    standby's inspections use only cores that would be idle, so they never lengthen a queue (journal/2521).
     """
 
     def __init__(self, workers: Sequence[Worker]) -> None:
-        self.workers, self.pending_count = workers, 0
-        self._idle_workers = list(workers)
-        # A semaphore, unlike a queue, serves its waiters strictly in order.
-        self._slots = asyncio.Semaphore(len(workers))
+        self.workers, self._idle_workers = workers, list(workers)
+        self._awaited: set[Inspection] = set()
+        self._changes = ConditionWaiters()
 
-    async def _submit_job(self, job: Callable[[], bytes]) -> bytes:
-        async with self._slots:
-            worker = self._idle_workers.pop()
-            try:
-                projection: bytes = await worker.submit_call(_run_job, job)
-            finally:
-                self._idle_workers.append(worker)
-        return projection
+    @property
+    def pending_count(self) -> int:
+        return len(self._awaited)
 
-    async def inspect_update(self, parameters: MaskParameters, statement: Statement, seeds: bytes) -> None:
-        """Raise InvalidInputError for an update that exceeds its limit."""
-        member, masking = statement.member, statement.masking
-        assert masking is not None
-        jobs = list_inspection_jobs(parameters, member, statement.fingerprint, masking, seeds)
-        self.pending_count += 1
+    def _find_next_inspection(self) -> Inspection | None:
+        candidates = (item for item in self._awaited if item.unassigned_jobs and not item.error)
+        return min(candidates, key=lambda item: item.priority, default=None)
+
+    def _start_jobs(self) -> None:
+        while self._idle_workers and (inspection := self._find_next_inspection()):
+            worker, job = self._idle_workers.pop(), inspection.unassigned_jobs.popleft()
+            future = worker.submit_call(run_job, job)
+            future.add_done_callback(partial(self._finish_job, worker, inspection, job))
+        self._changes.notify()
+
+    def _finish_job(
+        self, worker: Worker, inspection: Inspection, job: ExpansionJob, future: "asyncio.Future[bytes]"
+    ) -> None:
+        if error := future.exception():
+            inspection.error = error
+            inspection.unassigned_jobs.appendleft(job)
+        else:
+            inspection.projections[job.first_index] = future.result()
+        self._idle_workers.append(worker)
+        self._start_jobs()
+
+    async def complete_inspection(self, inspection: Inspection) -> None:
+        """Raise the error of a failed job. A cancellation pauses `inspection`, and loses no finished job.
+
+        Only one call at a time may await an inspection.
+        """
+        inspection.error = None
+        self._awaited.add(inspection)
         try:
-            parts = await gather_all(map(self._submit_job, jobs))
+            self._start_jobs()
+            await self._changes.wait_until(lambda: inspection.is_complete or bool(inspection.error), None)
         finally:
-            self.pending_count -= 1
-        check_inspection(parameters, member, masking, parts)
+            self._awaited.remove(inspection)
+        if inspection.error:
+            raise inspection.error

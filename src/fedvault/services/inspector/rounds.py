@@ -15,8 +15,15 @@ from fedvault.formats.statements import Statement
 from fedvault.ledger.heads import Head
 from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.seeds import check_seeds, list_released_seeds, select_seeds
-from fedvault.runtime.tasks import cancel_tasks, start_background_task, start_tasks, wait_uninterrupted
-from fedvault.services.inspector.expansion import Expander
+from fedvault.remote.inspectors import list_standbys
+from fedvault.runtime.tasks import (
+    cancel_tasks,
+    start_background_task,
+    start_tasks,
+    wait_for_first,
+    wait_uninterrupted,
+)
+from fedvault.services.inspector.expansion import Expander, Inspection
 from fedvault.services.inspector.ledger_view import RETRY_SECONDS, LedgerView
 from fedvault.services.inspector.seed_log import Entry, ReleaseEntry, SeedsEntry, SeedStore, VerdictEntry
 
@@ -41,19 +48,20 @@ async def _run_file_operation(function: Callable[..., T], *arguments: object, **
 class InspectedRound:
     """The current masked round of the task that `head` selects. The caller keeps `head` current."""
 
-    def __init__(self, head: Head, view: LedgerView, store: SeedStore, expander: Expander) -> None:
+    def __init__(self, name: str, head: Head, view: LedgerView, store: SeedStore, expander: Expander) -> None:
         masked_round = head.state.masked_round
         assert masked_round is not None
         self.head, self.round_id = head, masked_round.round_id
         self.parameters = MaskParameters.from_round(view.ledger.genesis, head.round_config, masked_round)
         self.log = store.get_log(self.round_id, masked_round.context)
-        self._view, self._store, self._expander = view, store, expander
+        self._name, self._view, self._store, self._expander = name, view, store, expander
         self._is_loaded = self._has_ended = False
         # The next four are by claim digest. A claim has durable seeds once it is in `_seeds`.
         self._seeds: dict[bytes, bytes] = {}
         self._writes: dict[bytes, asyncio.Task[None]] = {}
         self._verdicts: dict[bytes, VerdictEntry] = {}
-        self._inspections: dict[bytes, asyncio.Task[None]] = {}
+        self._inspections: dict[bytes, Inspection] = {}
+        self._verdict_writes: list[asyncio.Task[None]] = []
         self._challenges: defaultdict[str, set[bytes]] = defaultdict(set)
         self._sender_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._logged_decision: bytes | None = None
@@ -89,33 +97,38 @@ class InspectedRound:
         await self._view.changes.wait_until(lambda: claim not in self._writes or self._has_ended, None)
         return claim in self._seeds
 
-    async def _inspect_claim(self, claim: bytes, statement: Statement, seeds: bytes) -> None:
-        """Store the seeds while their masks are expanded. Without a verdict afterwards, the disk refused."""
-        member, start_time = statement.member, time.monotonic()
-
-        async def find_refusal() -> str | None:
-            # Each sender has one position in the queue, so its further challenges delay only itself.
-            async with self._sender_locks[member]:
-                try:
-                    await self._expander.inspect_update(self.parameters, statement, seeds)
-                except InvalidInputError as error:
-                    return str(error)
-            return None
-
+    async def _write_verdict(self, verdict: VerdictEntry) -> None:
         try:
-            async with start_tasks(find_refusal()) as (expansion,):
-                if not await self._store_seeds(claim, member, seeds):
-                    return
-                self._verdicts[claim] = verdict = VerdictEntry(claim, await expansion)
-            self._view.changes.notify()
-            fields = {"round": str(self.round_id), "member": member, "refusal": verdict.refusal}
-            logger.info("inspected an update", extra=fields | {"seconds": time.monotonic() - start_time})
             await _run_file_operation(self.log.append_entry, verdict, is_synced=False)
         except UnavailableError as error:
             logger.error("%s", error)
-        finally:
-            del self._inspections[claim]
+
+    async def _expand_claim(self, claim: bytes, statement: Statement, seeds: bytes) -> None:
+        # Each sender has one position in the queue, so its further challenges delay only itself.
+        async with self._sender_locks[statement.member]:
+            if claim not in self._inspections:
+                self._inspections[claim] = Inspection(
+                    self.parameters,
+                    statement,
+                    seeds,
+                    is_standby=self._name in list_standbys(self.head.round_config, statement),
+                    earlier_count=len(self._challenges[statement.member] & self._inspections.keys()),
+                )
+            await self._expander.complete_inspection(self._inspections[claim])
+
+    async def _inspect_claim(self, claim: bytes, statement: Statement, seeds: bytes) -> None:
+        """Store the seeds while their masks are expanded. Without a verdict afterwards, the disk refused."""
+        member, start_time = statement.member, time.monotonic()
+        async with start_tasks(self._expand_claim(claim, statement, seeds)) as (expansion,):
+            if not await self._store_seeds(claim, member, seeds):
+                return
+            await expansion
+        if claim not in self._verdicts and not self._has_ended:
+            self._verdicts[claim] = verdict = VerdictEntry(claim, self._inspections[claim].find_refusal())
+            self._verdict_writes.append(start_background_task(self._write_verdict(verdict)))
             self._view.changes.notify()
+            fields = {"round": str(self.round_id), "member": member, "refusal": verdict.refusal}
+            logger.info("inspected an update", extra=fields | {"seconds": time.monotonic() - start_time})
 
     async def _admit_claim(self, statement: Statement, seeds: bytes) -> bytes:
         """Return the claim's digest, which counts as one of its sender's challenges from now on."""
@@ -149,16 +162,13 @@ class InspectedRound:
             raise UnavailableError("it cannot store the seeds")
 
     async def approve_update(self, statement: Statement, seeds: bytes) -> None:
-        """Return once the update has passed and its seeds are durable. The sender has been authenticated.
-
-        An inspection outlasts its request, because a sender stops waiting once it has a majority.
-        """
+        """Return once the update has passed and its seeds are durable. The sender has been authenticated."""
         claim = await self._admit_claim(statement, seeds)
-        if claim not in self._verdicts and claim not in self._inspections:
-            self._inspections[claim] = start_background_task(self._inspect_claim(claim, statement, seeds))
-        await self._view.changes.wait_until(
-            lambda: claim in self._verdicts or claim not in self._inspections or self._has_ended, None
-        )
+        if claim not in self._verdicts:
+            await wait_for_first(
+                self._inspect_claim(claim, statement, seeds),
+                self._view.changes.wait_until(lambda: claim in self._verdicts or self._has_ended, None),
+            )
         if (verdict := self._verdicts.get(claim)) is None:
             self._check_current()
             raise UnavailableError("it cannot store the seeds")
@@ -259,4 +269,4 @@ class InspectedRound:
                     await asyncio.sleep(RETRY_SECONDS)
             await asyncio.Future()
         finally:
-            await cancel_tasks([*self._inspections.values(), *self._writes.values()])
+            await cancel_tasks([*self._verdict_writes, *self._writes.values()])

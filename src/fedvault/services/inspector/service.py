@@ -77,7 +77,7 @@ class InspectorService:
                 del self._rounds[task]
         for task in contexts.keys() - self._rounds.keys():
             if name in head.round_configs[task].active_inspectors:
-                inspected = InspectedRound(head.for_task(task), self._view, self._store, self._expander)
+                inspected = InspectedRound(name, head.for_task(task), self._view, self._store, self._expander)
                 self._rounds[task] = inspected, self._tasks.create_task(inspected.run())
         self._on_head()
 

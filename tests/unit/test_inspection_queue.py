@@ -1,0 +1,96 @@
+"""The order in which an inspector runs the jobs of its inspections."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from fedvault.services.inspector.expansion import Expander, Inspection
+from tests.support.masked_arithmetic import MaskedArithmetic, create_config
+
+JOB_COUNT = 2
+
+
+class ManualWorker:
+    """Runs a call only in `finish_call`."""
+
+    def __init__(self):
+        self.jobs, self._call = [], None
+
+    def submit_call(self, function, job):
+        assert self._call is None
+        self.jobs.append(job)
+        self._call = function, job, asyncio.get_running_loop().create_future()
+        return self._call[2]
+
+    async def finish_call(self, error=None):
+        await asyncio.sleep(0)
+        (function, job, future), self._call = self._call, None
+        future.set_exception(error) if error else future.set_result(function(None, job))
+        await asyncio.sleep(0)
+
+
+@pytest.fixture(scope="module")
+def create_inspection():
+    round_ = MaskedArithmetic(*create_config([1] * 5, (2**21 + 5,)))
+    submissions = [round_.mask_update(name, round_.create_update(0)) for name in round_.names]
+
+    def create(index, **options):
+        fingerprint, masking, seeds, _ = submissions[index]
+        statement = SimpleNamespace(member=round_.names[index], fingerprint=fingerprint, masking=masking)
+        return Inspection(round_.parameters, statement, seeds, **options)
+
+    return create
+
+
+def test_standby_work_follows_the_other_senders_and_precedes_second_challenges(create_inspection):
+    async def run():
+        expander = Expander([worker := ManualWorker()])
+        options = [{"is_standby": True}, {"earlier_count": 1}, {}, {"is_standby": True}, {}]
+        inspections = [create_inspection(index, **item) for index, item in enumerate(options)]
+        challenges = [item.unassigned_jobs[0].challenge for item in inspections]
+        completion = asyncio.gather(*map(expander.complete_inspection, inspections))
+        for _ in range(JOB_COUNT * len(inspections)):
+            await worker.finish_call()
+        await completion
+        assert [challenges.index(job.challenge) for job in worker.jobs] == [0, 2, 2, 4, 4, 3, 3, 0, 1, 1]
+        assert [item.find_refusal() for item in inspections] == [None] * 5
+
+    asyncio.run(run())
+
+
+def test_cancelled_inspection_starts_no_job_and_keeps_its_progress_and_position(create_inspection):
+    async def run():
+        expander = Expander([worker := ManualWorker()])
+        first, second = create_inspection(0), create_inspection(1)
+        expected_jobs = [first.unassigned_jobs[0], second.unassigned_jobs[0]]
+        expected_jobs += [first.unassigned_jobs[1], second.unassigned_jobs[1]]
+        task = asyncio.create_task(expander.complete_inspection(first))
+        await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task])
+        await worker.finish_call()
+        assert (len(worker.jobs), expander.pending_count) == (1, 0)
+        completion = asyncio.gather(*map(expander.complete_inspection, (second, first)))
+        for _ in range(3):
+            await worker.finish_call()
+        await completion
+        assert (worker.jobs, first.find_refusal()) == (expected_jobs, None)
+
+    asyncio.run(run())
+
+
+def test_failed_job_fails_the_request_and_is_repeated_by_the_next(create_inspection):
+    async def run():
+        expander, inspection = Expander([worker := ManualWorker()]), create_inspection(0)
+        task = asyncio.create_task(expander.complete_inspection(inspection))
+        await worker.finish_call(MemoryError())
+        with pytest.raises(MemoryError):
+            await task
+        task = asyncio.create_task(expander.complete_inspection(inspection))
+        for _ in range(JOB_COUNT):
+            await worker.finish_call()
+        await task
+        assert inspection.find_refusal() is None
+
+    asyncio.run(run())
