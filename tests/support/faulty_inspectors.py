@@ -89,6 +89,20 @@ def stall_until_cancelled():
             record_fault()
 
 
+def start_no_local_job():
+    """Leave every job to the worker machines."""
+
+    @wrap_method(Expander, "__init__")
+    def omit_workers(original, expander, workers):
+        original(expander, [])
+        expander.workers = workers
+
+    @wrap_method(Expander, "complete_inspection")
+    def record_inspection(original, *arguments):
+        record_fault()
+        return original(*arguments)
+
+
 def delay_syncs():
     """A reply that does not wait for its sync then arrives well before it."""
 

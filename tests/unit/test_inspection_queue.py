@@ -5,6 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedvault.formats.inspector_requests import ExpansionResult
+from fedvault.masking.inspection import project_masks
 from fedvault.services.inspector.expansion import Expander, Inspection
 from tests.support.masked_arithmetic import MaskedArithmetic, create_config
 
@@ -92,5 +94,25 @@ def test_failed_job_fails_the_request_and_is_repeated_by_the_next(create_inspect
             await worker.finish_call()
         await task
         assert inspection.find_refusal() is None
+
+    asyncio.run(run())
+
+
+def create_result(job):
+    return ExpansionResult(job.challenge, job.first_index, project_masks(job))
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_job_of_a_silent_machine_is_assigned_again_and_counts_once(create_inspection, is_late):
+    async def run():
+        expander, inspection = Expander([]), create_inspection(0)
+        task = asyncio.create_task(expander.complete_inspection(inspection))
+        lost_job, job = [await expander.exchange_job(None) for _ in range(JOB_COUNT)]
+        assert await expander.exchange_job(create_result(job)) == lost_job
+        assert not task.done()
+        results = [create_result(lost_job)] * (1 + is_late)
+        exchanges = [asyncio.create_task(expander.exchange_job(result)) for result in results]
+        await task
+        assert inspection.find_refusal() is None and not any(item.done() for item in exchanges)
 
     asyncio.run(run())

@@ -2,11 +2,13 @@
 
 from typing import TypeAlias
 
-from fedvault.formats.encoding import Digest, Name, Struct
-from fedvault.formats.masking import SeedList
+from fedvault.formats.encoding import Digest, Name, Struct, Unsigned
+from fedvault.formats.masking import Projection, SeedList
 from fedvault.formats.requests import GetEpochProof, GetStatus
 from fedvault.formats.round_ids import RoundScoped
 from fedvault.formats.statements import SignedStatement
+
+JOB_WAIT_SECONDS = 10.0
 
 
 class InspectUpdate(Struct, frozen=True, tag="inspect_update"):
@@ -44,11 +46,26 @@ class ExpansionJob(Struct, frozen=True):
 
     challenge: Digest
     masks: tuple[tuple[bytes, int], ...]
-    element_count: int
-    first_index: int
-    end_index: int
+    element_count: Unsigned
+    first_index: Unsigned
+    end_index: Unsigned
+
+
+class ExpansionResult(Struct, frozen=True):
+    challenge: Digest
+    first_index: Unsigned
+    projection: Projection
+
+
+class ExchangeJob(Struct, frozen=True, tag="exchange_job"):
+    """A worker machine's request for a job, with the `result` of its last one.
+
+    Only the inspector's own key may send it. Reply: an ExpansionJob, or None after JOB_WAIT_SECONDS.
+    """
+
+    result: ExpansionResult | None
 
 
 InspectorRequest: TypeAlias = (
-    GetStatus | GetEpochProof | InspectUpdate | GetReleasedSeeds | GetInvestigatedSeeds
+    GetStatus | GetEpochProof | InspectUpdate | GetReleasedSeeds | GetInvestigatedSeeds | ExchangeJob
 )

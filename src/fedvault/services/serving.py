@@ -9,6 +9,7 @@ import signal
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import Any, TypeAlias
 
 from fedvault.errors import DurabilityError, InvalidInputError
@@ -45,9 +46,9 @@ def import_service(role: str) -> Service:
     return service
 
 
-async def _run_until_signal(service: Service, options: ServiceOptions) -> None:
+async def run_until_signal(service: Callable[[], Coroutine[Any, Any, None]]) -> None:
     loop = asyncio.get_running_loop()
-    task = loop.create_task(service(options))
+    task = loop.create_task(service())
 
     def handle_signal() -> None:
         if not task.cancelling():
@@ -89,5 +90,5 @@ def run_service(options: ServiceOptions) -> None:
     options.home.load_secrets(options.key_name)
     consortium_id = options.home.genesis.consortium_id
     logger.info("starting", extra={"pid": os.getpid(), "consortium_id": consortium_id.hex()})
-    run_event_loop(_run_until_signal(service, options))
+    run_event_loop(run_until_signal(partial(service, options)))
     logger.info("stopped")

@@ -14,9 +14,11 @@ if TYPE_CHECKING:
     from fedvault.home.directory import Home
 
 
-def _check_local_directory(context: click.Context, parameter: click.Parameter, directory: Path) -> Path:
+def _check_local_directory(
+    context: click.Context, parameter: click.Parameter, directory: Path | None
+) -> Path | None:
     """A Path has already merged the slashes of `s3://bucket`, so the scheme is its first part."""
-    if directory.parts and re.fullmatch(r"[A-Za-z][A-Za-z0-9+.-]*:", directory.parts[0]):
+    if directory and directory.parts and re.fullmatch(r"[A-Za-z][A-Za-z0-9+.-]*:", directory.parts[0]):
         raise click.BadParameter(f"{directory.parts[0]}// is a URL, expected a directory on a mounted disk")
     return directory
 
@@ -53,6 +55,7 @@ def _serve_all(home: "Home", directory: Path, machine: int, monitor: str | None,
         "serve storage-2 --home /etc/fedvault --data-directory /mnt/disk2 --listen 0.0.0.0:7400",
         "serve aggregator --machine 2 --home /etc/fedvault --data-directory /var/lib/fedvault/aggregator-2",
         "serve inspector --home /etc/fedvault --data-directory /var/lib/fedvault/inspector",
+        "serve inspector-worker --home /etc/fedvault --inspector 10.0.0.5:7400",
     )
 )
 @click.argument("role")
@@ -60,10 +63,10 @@ def _serve_all(home: "Home", directory: Path, machine: int, monitor: str | None,
 @click.option(
     "--data-directory",
     type=DIRECTORY,
-    required=True,
     callback=_check_local_directory,
-    help="Used by this process alone. With `all`, each server has a subdirectory with its name.",
+    help="A server needs one of its own. With `all`, each server has a subdirectory with its name.",
 )
+@click.option("--inspector", metavar="HOST:PORT", help="The address at which inspector-worker gets its jobs.")
 @click.option("--listen", metavar="HOST:PORT", help="Default: the process's address on the ledger.")
 @click.option("--machine", type=click.IntRange(0), help="The index of this aggregator machine. Default: 0.")
 @click.option("--monitor", metavar="HOST:PORT", help="With `all`, also run `fedvault monitor` there.")
@@ -84,7 +87,8 @@ def _serve_all(home: "Home", directory: Path, machine: int, monitor: str | None,
 def serve(
     role: str,
     home: Path,
-    data_directory: Path,
+    data_directory: Path | None,
+    inspector: str | None,
     listen: str | None,
     machine: int | None,
     monitor: str | None,
@@ -95,15 +99,29 @@ def serve(
 
     `all` runs each server whose key the home has, and restarts one that exits.
     The ROLE aggregator-N is short for aggregator --machine N.
+    The ROLE inspector-worker lends this machine's cores to your inspector, and has no data directory.
     """
     from fedvault.formats.config import MAX_AGGREGATOR_MACHINES, format_aggregator_process
-    from fedvault.home.directory import Home
+    from fedvault.home.directory import Home, ServerHome
     from fedvault.ledger.config_rules import check_address
     from fedvault.runtime.logs import configure_logging
     from fedvault.services.gateways import DEFAULT_GATEWAY_MBIT
     from fedvault.services.lifecycle import ServiceOptions
     from fedvault.services.serving import run_service
 
+    if role == "inspector-worker":
+        from fedvault.services.inspector.worker_machine import run_worker_machine
+
+        if inspector is None or any(item is not None for item in (data_directory, listen, machine, monitor)):
+            raise click.UsageError("inspector-worker needs --inspector, and takes no option of a server")
+        check_address(inspector, "--inspector")
+        configure_logging(f"{Home(home).name}-{role}", log_level)
+        run_worker_machine(ServerHome(home), inspector)
+        return
+    if data_directory is None:
+        raise click.MissingParameter(param_hint="'--data-directory'", param_type="option")
+    if inspector is not None:
+        raise click.UsageError(f"--inspector is set for {role}, expected the role inspector-worker")
     if listen is not None:
         check_address(listen, "--listen")
     if machine is None and (match := re.fullmatch(r"aggregator-([0-9]{1,9})", role)):

@@ -5,9 +5,10 @@ from collections import deque
 from collections.abc import Sequence
 from functools import partial
 from itertools import count
+from weakref import WeakValueDictionary
 
 from fedvault.errors import InvalidInputError
-from fedvault.formats.inspector_requests import ExpansionJob
+from fedvault.formats.inspector_requests import JOB_WAIT_SECONDS, ExpansionJob, ExpansionResult
 from fedvault.formats.statements import Statement
 from fedvault.masking.inspection import check_inspection, list_inspection_jobs, project_masks
 from fedvault.masking.rounds import MaskParameters
@@ -16,6 +17,8 @@ from fedvault.runtime.tasks import ConditionWaiters
 from fedvault.services.workers import Worker
 
 MAX_WORKER_COUNT = 32
+# A job takes at most about 0.2 s. One that a worker machine has not returned by this time is assigned again.
+LEASE_SECONDS = 1.0
 
 
 def compute_worker_count(process_count: int) -> int:
@@ -49,6 +52,7 @@ class Inspection:
         self._parameters, self.member, self._masking = parameters, statement.member, statement.masking
         jobs = list_inspection_jobs(parameters, self.member, statement.fingerprint, self._masking, seeds)
         self.unassigned_jobs, self._job_count = deque(jobs), len(jobs)
+        self.challenge = jobs[0].challenge
         # By the `first_index` of the job.
         self.projections: dict[int, bytes] = {}
         self.error: BaseException | None = None
@@ -70,16 +74,19 @@ class Inspection:
 
 
 class Expander:
-    """Runs the awaited inspections in the order of their priority, each on all of `workers`.
+    """Runs the awaited inspections in the order of their priority, each on all workers.
 
     A burst's first senders therefore continue at once, instead of all finishing together at its end. A
     standby's inspections use only cores that would be idle, so they never lengthen a queue (journal/2521).
+    `workers` are the local processes. Worker machines call `exchange_job`.
     """
 
     def __init__(self, workers: Sequence[Worker]) -> None:
         self.workers, self._idle_workers = workers, list(workers)
         self._awaited: set[Inspection] = set()
         self._changes = ConditionWaiters()
+        # The challenge determines the results of all jobs, so a late or repeated result is correct too.
+        self._by_challenge: WeakValueDictionary[bytes, Inspection] = WeakValueDictionary()
 
     @property
     def pending_count(self) -> int:
@@ -107,12 +114,29 @@ class Expander:
         self._idle_workers.append(worker)
         self._start_jobs()
 
+    def _end_lease(self, inspection: Inspection, job: ExpansionJob) -> None:
+        if job.first_index not in inspection.projections:
+            inspection.unassigned_jobs.appendleft(job)
+            self._start_jobs()
+
+    async def exchange_job(self, result: ExpansionResult | None) -> ExpansionJob | None:
+        """Record a worker machine's `result`, and return its next job."""
+        if result and (inspection := self._by_challenge.get(result.challenge)):
+            inspection.projections[result.first_index] = result.projection
+            self._changes.notify()
+        await self._changes.wait_until(lambda: self._find_next_inspection() is not None, JOB_WAIT_SECONDS)
+        if (inspection := self._find_next_inspection()) is None:
+            return None
+        job = inspection.unassigned_jobs.popleft()
+        asyncio.get_running_loop().call_later(LEASE_SECONDS, self._end_lease, inspection, job)
+        return job
+
     async def complete_inspection(self, inspection: Inspection) -> None:
         """Raise the error of a failed job. A cancellation pauses `inspection`, and loses no finished job.
 
         Only one call at a time may await an inspection.
         """
-        inspection.error = None
+        inspection.error, self._by_challenge[inspection.challenge] = None, inspection
         self._awaited.add(inspection)
         try:
             self._start_jobs()

@@ -12,6 +12,7 @@ from fedvault.formats.config import Endpoint, Identity
 from fedvault.formats.encoding import Name, Tag
 from fedvault.formats.governance import InvestigationQuery
 from fedvault.formats.inspector_requests import (
+    ExchangeJob,
     GetInvestigatedSeeds,
     GetReleasedSeeds,
     InspectorRequest,
@@ -50,12 +51,11 @@ logger = logging.getLogger(__name__)
 
 
 class InspectorService:
-    """The request handler of an inspector, which follows each task. `on_head` is called after each head."""
+    """The request handler of an inspector, which follows each task."""
 
-    def __init__(
-        self, options: ServiceOptions, ledger: LedgerClient, expander: Expander, on_head: Callable[[], None]
-    ) -> None:
-        self._options, self.ledger, self._expander, self._on_head = options, ledger, expander, on_head
+    def __init__(self, identity: ServerIdentity, ledger: LedgerClient, expander: Expander) -> None:
+        self._identity, self.ledger, self._expander = identity, ledger, expander
+        self._options = options = identity.options
         load_secrets = partial(options.home.load_secrets, options.key_name)
         self._store = SeedStore(options.data_directory / SEED_DIRECTORY_NAME, load_secrets)
         self._view = LedgerView(ledger, self._apply_head)
@@ -79,7 +79,7 @@ class InspectorService:
             if name in head.round_configs[task].active_inspectors:
                 inspected = InspectedRound(name, head.for_task(task), self._view, self._store, self._expander)
                 self._rounds[task] = inspected, self._tasks.create_task(inspected.run())
-        self._on_head()
+        self._identity.notify_commit()
 
     async def _check_at_current_head(self, check: Callable[[Head], T]) -> T:
         """Return the result of `check`. Only the refusal of a head that is known not to lag is raised."""
@@ -204,6 +204,11 @@ class InspectorService:
                 return self._release_seeds(peer, request)
             case GetInvestigatedSeeds():
                 return self._disclose_seeds(peer, request)
+            case ExchangeJob(result):
+                # A job has seeds, and its result decides an approval.
+                if call.peer_key != self._identity.key.public_key:
+                    raise RefusedError(f"{peer.name} does not have the key of this inspector")
+                return self._expander.exchange_job(result)
         return None
 
     async def _delete_expired_seeds(self) -> None:
@@ -227,7 +232,7 @@ async def _serve(options: ServiceOptions, ledger: LedgerClient, expander: Expand
         return inspector.endpoint if inspector else None
 
     identity = ServerIdentity(options, get_endpoint)
-    inspector = InspectorService(options, ledger, expander, identity.notify_commit)
+    inspector = InspectorService(identity, ledger, expander)
     server = Server(
         identity.key, inspector.handle_call, InspectorRequest, find_identity=inspector.find_identity
     )
