@@ -29,7 +29,7 @@ from fedvault.aggregation.partitions import (
 )
 from fedvault.coordination import jobs
 from fedvault.coordination.board import ReportBoard
-from fedvault.coordination.inputs import InputTable
+from fedvault.coordination.inputs import InputTable, compute_reading_limit
 from fedvault.coordination.outbox import Outbox
 from fedvault.coordination.previews import PreviewStore
 from fedvault.coordination.standbys import StandbyPolicy, is_catching_up
@@ -90,7 +90,7 @@ class Coordinator:
 
     def __init__(self, genesis: Genesis, key: SigningKey, machine: Machine, head: ChainHead) -> None:
         self._key, self.view = key, RoundView(genesis, machine, head)
-        self.inputs = InputTable(self.view.slice_bytes)
+        self.inputs = InputTable(self.view.slice_bytes, compute_reading_limit(self.view.round_config))
         self.board, self._outbox = ReportBoard(self.view), Outbox()
         self._standbys, self._previews = StandbyPolicy(), PreviewStore()
         # The ledger's decision or, before there is one, the candidate for the current inputs.

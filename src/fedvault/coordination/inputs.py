@@ -13,6 +13,7 @@ from typing import NamedTuple, TypeAlias
 from fedvault.coordination.jobs import ProjectInput, ReadInput
 from fedvault.coordination.timers import Timers
 from fedvault.formats.aggregator_requests import InputMeasurement
+from fedvault.formats.config import Config
 from fedvault.formats.masking import Masking
 from fedvault.formats.statements import Statement
 
@@ -22,12 +23,13 @@ PEER_PRIORITY, CERTIFIED_PRIORITY, ANNOUNCED_PRIORITY, FIRST_STANDBY_PRIORITY = 
 # The plaintext of the unfinished reads with one priority. It bounds the memory of their ciphertext.
 MAX_READING_BYTES = 128 * 10**6
 MAX_READ_COUNT = 96
+# A masked round has that limit for each this many trainers, because its memory limit grows with them too.
+TRAINERS_PER_READING_LIMIT = 25
 # A worker cannot cancel a projection that it has been sent. A longer queue would delay the model's slices.
 MAX_PROJECTION_COUNT = 2
-# The older reads of one certified update count as at most MAX_STALLED_BYTES, so that its silent holders do
-# not leave the link idle. If they did not count, each STALLED_READ_SECONDS could add MAX_READING_BYTES.
+# The older reads of one certified update count as at most half of the limit, so that its silent holders do
+# not leave the link idle. If they did not count, each STALLED_READ_SECONDS could add the whole limit.
 STALLED_READ_SECONDS = 5.0
-MAX_STALLED_BYTES = MAX_READING_BYTES // 2
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.1, 2.0
 # A machine signs an input's exclusion after its reads in a closed round have failed for this long.
 UNREADABLE_SECONDS = 15.0
@@ -37,6 +39,12 @@ OUTAGE_SECONDS = 300.0
 RECOVERY_SECONDS = 75.0
 # The timeout after the decision. An exclusion then ends the round, and every member must train again.
 DECIDED_INPUT_SECONDS = 300.0
+
+
+def compute_reading_limit(round_config: Config) -> int:
+    """If only a few updates fit the limit, one slow transfer leaves the link idle (journal/2541)."""
+    factor = len(round_config.trainers) // TRAINERS_PER_READING_LIMIT if round_config.is_masked else 1
+    return max(factor, 1) * MAX_READING_BYTES
 
 
 class Demand(NamedTuple):
@@ -101,8 +109,8 @@ class PartitionInputs:
 class InputTable:
     """The announced and certified updates, in the order of their arrival. A slice has `slice_bytes` bytes."""
 
-    def __init__(self, slice_bytes: int) -> None:
-        self._slice_bytes = slice_bytes
+    def __init__(self, slice_bytes: int, max_reading_bytes: int = MAX_READING_BYTES) -> None:
+        self._slice_bytes, self._max_reading_bytes = slice_bytes, max_reading_bytes
         self._statements: dict[str, Statement] = {}
         self._certified: set[str] = set()
         self._members: frozenset[str] = frozenset()
@@ -361,20 +369,20 @@ class InputTable:
         yield from ([key] for key in retries)
 
     def _count_bytes(self, slices: range) -> int:
-        return max(len(slices) * self._slice_bytes, MAX_READING_BYTES // MAX_READ_COUNT)
+        return max(len(slices) * self._slice_bytes, self._max_reading_bytes // MAX_READ_COUNT)
 
     def select_reads(self, demands: Collection[Demand], timers: Timers) -> list[ReadInput]:
         """Return the reads that run now."""
         by_slices, reads = {item.slices: item for item in demands}, list[ReadInput]()
         reading_bytes: Counter[int] = Counter()
         stalled_bytes: Counter[tuple[str, int]] = Counter()
-        previous, self._priorities = self._priorities, {}
+        previous, self._priorities, max_bytes = self._priorities, {}, self._max_reading_bytes
 
         def add_read(key: _AttemptKey, priority: int) -> None:
             member, slices, uses_peers = key
             byte_count = self._count_bytes(slices)
             if member in self._certified and timers.has_reached(self._running[key] + STALLED_READ_SECONDS):
-                byte_count = min(byte_count, MAX_STALLED_BYTES - stalled_bytes[member, priority])
+                byte_count = min(byte_count, max_bytes // 2 - stalled_bytes[member, priority])
                 stalled_bytes[member, priority] += byte_count
             reading_bytes[priority] += byte_count
             self._priorities[key] = priority
@@ -392,7 +400,7 @@ class InputTable:
                 changes[key] = priority
         # A running read keeps its priority until the new one is below the limit, and then precedes new reads.
         for key in sorted(changes, key=previous.__getitem__):
-            add_read(key, changes[key] if reading_bytes[changes[key]] < MAX_READING_BYTES else previous[key])
+            add_read(key, changes[key] if reading_bytes[changes[key]] < max_bytes else previous[key])
         retries: dict[int | None, list[_AttemptKey]] = {}
         for key in self._list_due_retries(by_slices, timers):
             retries.setdefault(self._get_priority(key, by_slices), []).append(key)
@@ -405,9 +413,9 @@ class InputTable:
             for keys in self._iterate_waiting(priority, demands, retries.get(priority, ())):
                 # Only the last read may end beyond the limit. A group that exceeds it alone starts in parts.
                 byte_count = sum(self._count_bytes(slices) for _, slices, _ in keys[:-1])
-                if reading_bytes[priority] and reading_bytes[priority] + byte_count >= MAX_READING_BYTES:
+                if reading_bytes[priority] and reading_bytes[priority] + byte_count >= max_bytes:
                     break
-                for key in keys if byte_count < MAX_READING_BYTES else keys[:1]:
+                for key in keys if byte_count < max_bytes else keys[:1]:
                     self._running[key] = timers.now
                     self._update_queues(key[0], [key[1]])
                     add_read(key, priority)

@@ -197,7 +197,7 @@ def test_silent_holder_of_a_short_read_is_replaced_later_before_the_tail(
     monkeypatch, tmp_path, tail_time, limit_bytes, min_seconds, max_seconds
 ):
     """The read has 1.4 MB."""
-    monkeypatch.setattr(worker_reads, "MAX_READING_BYTES", limit_bytes)
+    monkeypatch.setattr("fedvault.coordination.inputs.MAX_READING_BYTES", limit_bytes)
     monkeypatch.setattr(worker_reads, "Transfers", partial(Transfers, read_clock=read_loop_time))
 
     async def measure_seconds():

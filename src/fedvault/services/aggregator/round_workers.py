@@ -8,6 +8,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
+from fedvault.coordination.inputs import compute_reading_limit
 from fedvault.coordination.view import RoundView
 from fedvault.runtime.tasks import gather_all
 from fedvault.services.aggregator.slice_store import compute_round_memory_limit
@@ -63,6 +64,7 @@ class RoundWorkers:
                 view.definition.spec,
                 view.is_masked,
                 self.max_memory_bytes,
+                compute_reading_limit(view.round_config),
             )
         self._assign_partitions(view)
 

@@ -11,7 +11,6 @@ from operator import methodcaller
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from fedvault.coordination.inputs import MAX_READING_BYTES
 from fedvault.errors import FedvaultError
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.blobs import Blob
@@ -34,9 +33,9 @@ MAX_UNREPORTED_OBSERVATIONS = 1024
 # Before the round's tail, nothing waits for one read of an update, and the bytes of a cancelled duplicate
 # still fill the link. So its transfers are late this much later (journal/2360).
 EARLY_HEDGE_DELAY_SECONDS = 2.0
-# A read with more than this fraction of MAX_READING_BYTES has no such delay, because later reads wait for it.
+# A read with more than this fraction of the reading limit has no such delay, because later reads wait for it.
 MAX_DELAYED_READ_FRACTION = 1 / 8
-# MAX_READING_BYTES bounds the buffers of reads up to this fraction of it. A longer read's workers share
+# The reading limit bounds the buffers of reads up to this fraction of it. A longer read's workers share
 # WINDOWS_IN_FLIGHT.
 MAX_UNSHARED_READ_FRACTION = 1 / 2
 
@@ -121,9 +120,12 @@ class WorkerState:
         spec: AdapterSpec,
         is_masked: bool,
         max_memory_bytes: int,
+        max_reading_bytes: int,
     ) -> None:
         store = SliceStore(self.directory, self.budget, max_memory_bytes)
-        self.workspaces[workspace_id] = ReadingWorkspace(self, consortium_id, spec, store, is_masked)
+        self.workspaces[workspace_id] = ReadingWorkspace(
+            self, consortium_id, spec, store, is_masked, max_reading_bytes
+        )
 
     def call_workspace(self, workspace_id: int, method: Callable[..., object], *arguments: object) -> object:
         return method(self.workspaces[workspace_id], *arguments)
@@ -138,10 +140,16 @@ class ReadingWorkspace(Workspace):
     """A Workspace that reads its slices. The aggregator names each read by a `read_id`."""
 
     def __init__(
-        self, worker: WorkerState, consortium_id: bytes, spec: AdapterSpec, store: SliceStore, is_masked: bool
+        self,
+        worker: WorkerState,
+        consortium_id: bytes,
+        spec: AdapterSpec,
+        store: SliceStore,
+        is_masked: bool,
+        max_reading_bytes: int,
     ) -> None:
         super().__init__(spec, store, is_masked)
-        self._worker, self._consortium_id = worker, consortium_id
+        self._worker, self._consortium_id, self._max_reading_bytes = worker, consortium_id, max_reading_bytes
         self._reads: dict[int, tuple[AttemptReader, BlobSource]] = {}
         self._hedge_delay = EARLY_HEDGE_DELAY_SECONDS
 
@@ -165,7 +173,8 @@ class ReadingWorkspace(Workspace):
         reader.reads_single_stripes |= request.is_retry
         # The read's part of the coordinator's limit, with the equal parts of the other workers.
         share = self._worker.downloads.limit.share
-        fraction = len(indexes) * request.cipher.geometry.plaintext_stripe_bytes / share / MAX_READING_BYTES
+        byte_count = len(indexes) * request.cipher.geometry.plaintext_stripe_bytes
+        fraction = byte_count / share / self._max_reading_bytes
         if fraction > MAX_UNSHARED_READ_FRACTION and not reader.reads_single_stripes:
             reader.windows_in_flight = math.ceil(WINDOWS_IN_FLIGHT * share)
         if fraction <= MAX_DELAYED_READ_FRACTION and request.update and not request.is_retry:
