@@ -48,7 +48,8 @@ def list_spare_sources(config: Config, entry: BlobEntry) -> list[Source]:
 class BlobSource:
     """A blob and its `holders`, in shard order. Shards are preferred from `first_shard` on, cyclically.
 
-    While it `is_uploading`, the caller adds holders, and reads wait for them. `table` is kept once read.
+    While it `is_uploading`, the caller adds holders, and reads wait for them. A request may then precede its
+    shard, so a holder that fails is asked once more afterwards. `table` is kept once read.
     `failed_shards` has the indexes whose errors have made a read fail. `spare_sources` are asked only once
     the holders that have not failed are too few.
     """
@@ -136,7 +137,17 @@ class ShardReader:
             is_listed = source in self.list_sources(blob_source) or source in blob_source.spare_sources
             return not blob_source.is_uploading and not is_listed
 
-        def list_candidates(_: Job) -> list[Source]:
+        async def read_source(source: Source) -> T:
+            if blob_source.is_uploading:
+                early_sources.add(source)
+            return await read(source)
+
+        def list_candidates(job: Job) -> list[Source]:
+            if not blob_source.is_uploading:
+                for source in early_sources & errors.keys():
+                    early_sources.remove(source)
+                    job.tried.remove(source)
+                    del errors[source]
             sources = self.list_sources(blob_source)
             if not (self.uses_spare_sources and blob_source.spare_sources):
                 return sources
@@ -159,6 +170,7 @@ class ShardReader:
                     raise_failure(shard_count)
 
         errors: dict[Source, FedvaultError] = {}
+        early_sources: set[Source] = set()
         job = Job(
             required_count,
             size,
@@ -170,7 +182,7 @@ class ShardReader:
             is_withdrawn=is_withdrawn,
             admit=lambda source: self.admit_read(source, size),
         )
-        results = await self.run_transfers(job, read, record_error)
+        results = await self.run_transfers(job, read_source, record_error)
         if len(results) < required_count:
             raise_failure(len(results))
         return results

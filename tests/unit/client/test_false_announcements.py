@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from fedvault.errors import RefusedError
 from fedvault.formats.blobs import Blob, BlobHeader, Code, PayloadShape
 from fedvault.formats.config import Endpoint
 from fedvault.remote.shard_reader import BlobSource, ShardReader
@@ -50,3 +51,35 @@ def test_false_holders_delay_no_read_after_the_certificate(slow_seconds):
         return read_loop_time() - start_time
 
     assert run_in_virtual_time(measure_delay())[0] < 1
+
+
+@pytest.mark.parametrize("refusal_seconds", [REPLY_SECONDS, 1.5], ids=["before", "after"])
+def test_holders_that_were_asked_before_their_shards_arrived_are_asked_once_more(refusal_seconds):
+    """One holder stalls, so the read would not even fail until its timeout. The certificate follows at 1 s."""
+    request_counts = dict.fromkeys(HOLDERS, 0)
+
+    class EarlyPool(UnmeasuredPool):
+        async def call(self, endpoint, request, response_type, **options):
+            request_counts[endpoint] += 1
+            is_early = endpoint in HOLDERS[1:6] and read_loop_time() < start_times[0] + 0.5
+            seconds = refusal_seconds if is_early else REPLY_SECONDS
+            await asyncio.sleep(3600 if endpoint == HOLDERS[0] else seconds)
+            if is_early:
+                raise RefusedError("the node has no such shard", "not_found")
+            return b""
+
+    async def measure_seconds():
+        start_times.append(read_loop_time())
+        transfers = Transfers(EarlyPool(), read_clock=read_loop_time)
+        source = BlobSource(BLOB, HOLDERS, is_uploading=True)
+        reader = ShardReader(transfers, bytes(32))
+        read = asyncio.create_task(reader.read_unverified_stripes(source, range(2)))
+        await asyncio.sleep(1)
+        source.is_uploading = False
+        transfers.request_poll()
+        assert len(await read) == 10
+        return read_loop_time() - start_times[0]
+
+    start_times = []
+    assert run_in_virtual_time(measure_seconds())[0] < 2
+    assert max(request_counts.values()) == 2
