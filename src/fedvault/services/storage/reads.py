@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from contextlib import suppress
 from dataclasses import replace
 
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
@@ -23,6 +24,7 @@ from fedvault.services.storage.access import STATE_WAIT_SECONDS, AuditorApproval
 from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.cache import is_in_use
 from fedvault.services.storage.freshness import ReplicaFreshness
+from fedvault.services.storage.ingest.partial_uploads import PartialUploads
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey
 from fedvault.shards.errors import describe_blob
@@ -66,8 +68,8 @@ def _authorize_challenge(peer: Identity) -> None:
 
 
 class Reads:
-    def __init__(self, node: NodeContext) -> None:
-        self._node = node
+    def __init__(self, node: NodeContext, partial_uploads: PartialUploads | None = None) -> None:
+        self._node, self._partial_uploads = node, partial_uploads
         # A slot is held until the reply is sent, which bounds the memory that an organization can occupy.
         self._disk_slots: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_DISK_READS_PER_ORGANIZATION)
@@ -166,6 +168,25 @@ class Reads:
             shard = await read(blob, key, stripes)
         return Reply(shard.table.hashes if include_table else b"", shard.data, release)
 
+    async def _read_open_upload(self, peer: Identity, request: ReadShard, stripes: range) -> Reply | None:
+        """Return None if no temporary file has the chunks, or beyond the limit of the round's reads."""
+        node, blob, geometry = self._node, request.blob, Geometry(request.blob.header)
+        uploads, key = self._partial_uploads, ShardKey.from_blob(blob, request.shard_index, 0)
+        if not (uploads and (file := await uploads.wait_for_chunks(blob, request.shard_index, stripes))):
+            return None
+        if not self._limiter.is_within_limit(peer.organization, key, geometry.shard_bytes):
+            return None
+        start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
+        table = file.table.hashes if request.include_table else b""
+        self._limiter.record_read(peer.organization, key, end - start + len(table))
+        # A complete file is renamed, and then served like any shard.
+        with suppress(OSError):
+            async with acquire_reply_slot(self._disk_slots[peer.organization, peer.role]) as release:
+                data = await asyncio.to_thread(file.read_range, start, end) if stripes else b""
+                node.counters["read_bytes"] += end - start
+                return Reply(table, data, release)
+        return None
+
     async def read_shard(
         self, peer: Identity, request: ReadShard, report: DamageReport | None = None
     ) -> Reply:
@@ -173,6 +194,8 @@ class Reads:
         stripes = get_body_stripes(blob, request.first_stripe, request.stripe_count)
         await self._authorize(peer, blob, report)
         start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
+        if peer.role == "aggregator" and (reply := await self._read_open_upload(peer, request, stripes)):
+            return reply
         arrival = node.cache.arriving.get((blob, request.shard_index)) if peer.role == "aggregator" else None
         if arrival and (image := await asyncio.shield(arrival)):
             node.counters["read_bytes"] += end - start

@@ -73,8 +73,9 @@ class StorageServer:
     def __init__(self, node: NodeContext) -> None:
         self._node = node
         self._is_ready = asyncio.Event()
-        self._uploads, self._reads, self._relay = Uploads(node), Reads(node), Relay(node)
+        self._uploads, self._relay = Uploads(node), Relay(node)
         self._partial_uploads, self._forwarder = PartialUploads(node, self._uploads), Forwarder(node)
+        self._reads = Reads(node, self._partial_uploads)
         self._model_pulls = ModelPulls(node, self._uploads, self._partial_uploads)
         self._model_duties = ModelDuties(node, self._relay, self._model_pulls)
         self._repairer, self._challenger, self._collector = Repairer(node), Challenger(node), Collector(node)

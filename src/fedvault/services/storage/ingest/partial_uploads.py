@@ -7,10 +7,10 @@ from functools import partial
 from typing import TypeAlias
 
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
-from fedvault.formats.blobs import Receipt, ReceiptClaim
+from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
 from fedvault.formats.config import Identity
 from fedvault.formats.storage_requests import MAX_SHARD_BODY_BYTES, StoreShardPiece
-from fedvault.runtime.tasks import wait_uninterrupted
+from fedvault.runtime.tasks import ConditionWaiters, wait_uninterrupted
 from fedvault.services.storage.ingest.shard_drafts import TemporaryShard
 from fedvault.services.storage.ingest.uploads import Admission, UploadRequest, Uploads, get_claim
 from fedvault.services.storage.node import NodeContext
@@ -23,6 +23,8 @@ from fedvault.shards.hashes import verify_shard
 MAX_PIECE_BYTES_PER_ORGANIZATION = 8 * MAX_SHARD_BODY_BYTES
 # The pieces of an update or a model stay until its round ends.
 IDLE_REPAIR_SECONDS = 600.0
+# An aggregator's read waits this long for its chunks, which a forwarder may still be sending.
+CHUNK_WAIT_SECONDS = 5.0
 
 _UploadId: TypeAlias = tuple[str, str, ReceiptClaim]
 
@@ -43,6 +45,8 @@ class PartialUpload:
     # Held during each write, so that the upload never ends beside one.
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     has_ended: bool = False
+    # Notified after each write, and at the end.
+    progress: ConditionWaiters = field(default_factory=ConditionWaiters)
     timer: asyncio.TimerHandle | None = None
 
     @property
@@ -51,8 +55,9 @@ class PartialUpload:
 
 
 class PartialUploads:
-    """The uploads whose chunks are in temporary files. No read, listing or receipt counts those as shards.
+    """The uploads whose chunks are in temporary files. No listing or receipt counts those as shards.
 
+    Only aggregators read them, so that a round's reads overlap its slow uploads (journal/2542).
     One ends with its last chunk, with the block after which its request would be refused, or when its sender
     needs the quota for another upload. The inventory deletes the files of an earlier process.
     """
@@ -72,6 +77,7 @@ class PartialUploads:
 
     def _end_upload(self, upload: PartialUpload) -> None:
         upload.has_ended = True
+        upload.progress.notify()
         if upload.timer:
             upload.timer.cancel()
         if self._partial_uploads.get(upload.upload_id) is upload:
@@ -155,6 +161,16 @@ class PartialUploads:
                 )
         return self._sign_receipt(upload)
 
+    async def wait_for_chunks(self, blob: Blob, shard_index: int, stripes: range) -> TemporaryShard | None:
+        """Return the file of an update's open upload once it has `stripes`. The upload may end at any time."""
+        upload = self._partial_uploads.get(("member", blob.header.member, ReceiptClaim(blob, shard_index, 0)))
+        if upload is None:
+            return None
+        is_ready = await upload.progress.wait_until(
+            lambda: upload.has_ended or upload.file.missing_stripes.isdisjoint(stripes), CHUNK_WAIT_SECONDS
+        )
+        return upload.file if is_ready and not upload.has_ended else None
+
     def _sign_receipt(self, upload: PartialUpload) -> Receipt:
         if not self._uploads.is_stored(upload.admission.claim):
             raise RefusedError(
@@ -172,6 +188,7 @@ class PartialUploads:
             if upload.has_ended:
                 return
             await node.run_write(write)
+            upload.progress.notify()
             self._restart_timer(upload)
             if file.missing_stripes:
                 return

@@ -1,0 +1,82 @@
+"""An aggregator's reads of a shard of which the node has only some pieces."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from fedvault.errors import RefusedError
+from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
+from fedvault.formats.requests import ReadShard, StoreShard
+from fedvault.runtime.tasks import start_background_task
+from fedvault.services.read_limits import MAX_READS_PER_PERIOD
+from fedvault.services.storage.ingest import partial_uploads
+from fedvault.services.storage.ingest.uploads import Uploads
+from fedvault.services.storage.reads import Reads
+from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import verify_table
+from tests.support.encoded_blobs import encode_blob
+from tests.support.storage_node import CURRENT_ROUND, create_node
+from tests.unit.network.support import run_async
+
+SENDER = "member-00"
+
+
+class OpenUpload:
+    """Shard 0 of an update with two stripes."""
+
+    def __init__(self, directory):
+        self._node = node = create_node(directory)
+        node.start_task = start_background_task
+        header = BlobHeader(CURRENT_ROUND, SENDER, PayloadShape(0, 40_000, 4), Code(2, 1))
+        self.blob, self.table, (data, *_) = encode_blob(node.consortium_id, header, bytes(header.length))
+        self.chunks, uploads = Geometry(header).split_chunks(memoryview(data)), Uploads(node)
+        uploads.authorize = mock.AsyncMock(
+            return_value=verify_table(node.consortium_id, self.blob, self.table)
+        )
+        self.uploads = partial_uploads.PartialUploads(node, uploads)
+        self._reads = Reads(node, self.uploads)
+        self._reads.freshness.wait_until_recent = mock.AsyncMock(return_value=True)
+
+    def _get_peer(self, role):
+        return next(item for item in self._node.genesis.config.identities.values() if item.role == role)
+
+    async def open_upload(self):
+        authorization = mock.Mock(statement=mock.Mock(blob=self.blob, fingerprint=bytes(32)))
+        request = StoreShard(authorization, 0, self.table, opens_upload=True)
+        self.upload = await self.uploads.open_upload(self._get_peer("member"), request)
+        return self
+
+    async def store_chunk(self, stripe):
+        return await self.uploads.store_chunks(self.upload, range(stripe, stripe + 1), self.chunks[stripe])
+
+    async def read_chunk(self, stripe, role="aggregator"):
+        reply = await self._reads.read_shard(self._get_peer(role), ReadShard(self.blob, 0, stripe, 1, True))
+        if reply.on_sent:
+            reply.on_sent()
+        assert reply.value == self.table
+        return reply.body
+
+
+@run_async
+async def test_read_waits_for_its_own_chunks_and_not_for_the_shard(tmp_path):
+    upload = await OpenUpload(tmp_path).open_upload()
+    first, second = (asyncio.create_task(upload.read_chunk(stripe)) for stripe in (0, 1))
+    assert await upload.store_chunk(1) is None
+    assert await second == upload.chunks[1] and not first.done()
+    assert await upload.store_chunk(0)
+    assert await first == upload.chunks[0]
+
+
+@pytest.mark.parametrize("cause", ["auditor", "missing_chunk", "discarded", "read_limit"])
+@run_async
+async def test_refused_reads(monkeypatch, tmp_path, cause):
+    monkeypatch.setattr(partial_uploads, "CHUNK_WAIT_SECONDS", 0.01)
+    upload = await OpenUpload(tmp_path).open_upload()
+    await upload.store_chunk(1)
+    if cause == "discarded":
+        upload.uploads.discard_upload(upload.upload)
+    for _ in range(2 * MAX_READS_PER_PERIOD if cause == "read_limit" else 0):
+        assert await upload.read_chunk(1) == upload.chunks[1]
+    with pytest.raises(RefusedError, match="has no shard"):
+        await upload.read_chunk(cause != "missing_chunk", "auditor" if cause == "auditor" else "aggregator")
