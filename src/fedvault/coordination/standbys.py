@@ -30,18 +30,34 @@ WINDOW_STEP_COUNT, GRACE_SECONDS, SLOW_FACTOR = 4, 2.0, 4
 # trainers, or after its machine has had no active read for IDLE_SECONDS. A burst announces more than that
 # before its first certificate.
 MAX_BACKLOG_FRACTION, IDLE_SECONDS = 1 / 3, 2.0
+# Large updates fill the links although few are missing, so the backlog is also limited in transfer time.
+MAX_BACKLOG_SECONDS = 1.0
+# A standby's takeover lasts as long as the transfer of its backlog. Until that time has passed, it waits for
+# active machines whose counts grow at intervals of at most this fraction of it (journal/2540).
+MAX_GAIN_INTERVAL_FRACTION = 1 / 3
 # The reads of this last fraction of the trainers' updates are on the round's critical path.
 TAIL_FRACTION = 1 / 8
 # A masked round has no slow machines. One lags if its count is behind that of the threshold by this fraction
 # of the trainers, and has not caught up after SLACK_SECONDS. It is last in its committees, but keeps reading.
 MIN_LAG_FRACTION = 1 / 4
+# That count must also be this multiple of its own. Otherwise it finishes about as early as its standbys.
+MIN_LAG_FACTOR = 2
+
+
+def compute_takeover_seconds(view: RoundView, inputs: InputTable, partition: Partition) -> float:
+    """Return the time in which this machine's idle link carries the inputs that the partition lacks."""
+    byte_count = inputs.count_unread(partition.slices) * len(partition.slices) * view.slice_bytes
+    return byte_count * 8 / 10**6 / view.config.link_rates[view.machine.organization]
 
 
 def is_catching_up(view: RoundView, inputs: InputTable, partition: Partition) -> bool:
     """Return whether this machine is the first standby of a masked round, and has nearly every input."""
-    is_first = view.is_masked and view.get_standby_rank(partition) == 0
-    max_count = max(1, MAX_BACKLOG_FRACTION * len(view.round_config.trainers))
-    return is_first and inputs.count_unread(partition.slices) <= max_count
+    if not view.is_masked or view.get_standby_rank(partition) != 0:
+        return False
+    return (count := inputs.count_unread(partition.slices)) <= 1 or (
+        count <= MAX_BACKLOG_FRACTION * len(view.round_config.trainers)
+        and compute_takeover_seconds(view, inputs, partition) <= MAX_BACKLOG_SECONDS
+    )
 
 
 def is_in_tail(view: RoundView, inputs: InputTable) -> bool:
@@ -76,6 +92,10 @@ class StandbyPolicy:
         self._start_times: dict[range, float] = {}
         # Since when each machine has lagged.
         self._lag_times: dict[Machine, float] = {}
+        # Each machine's highest count, and when this one has first seen it.
+        self._gains: dict[Machine, tuple[int, float]] = {}
+        # The partitions whose takeover has begun since the timeout.
+        self._takeovers: set[range] = set()
         self._final_time = self._progress_time = self._idle_time = math.inf
         self._progress, self._progress_counts = (-1, False), dict[Machine, int]()
         self.is_timed_out = False
@@ -117,7 +137,9 @@ class StandbyPolicy:
         min_lag = max(MIN_LAG_FRACTION * len(view.round_config.trainers), 2 * step + 1)
         reference = _compute_reference(view, counts, view.machine)
         for machine, count in counts.items():
-            if (lag := reference - count) >= min_lag:
+            if count > self._gains.setdefault(machine, (count, -math.inf))[0]:
+                self._gains[machine] = count, now
+            if (lag := reference - count) >= min_lag and reference >= MIN_LAG_FACTOR * count:
                 self._lag_times.setdefault(machine, now)
             elif lag <= step:
                 self._lag_times.pop(machine, None)
@@ -149,6 +171,22 @@ class StandbyPolicy:
         slack_seconds = SLACK_SECONDS + SLACK_FRACTION * (self._progress_time - self._final_time)
         timeout = slack_seconds if self._progress[1] else NO_PROGRESS_SECONDS
         self.is_timed_out = timers.has_reached(self._progress_time + timeout)
+        if not self.is_timed_out:
+            self._takeovers.clear()
+
+    def _is_takeover_due(
+        self, view: RoundView, inputs: InputTable, partition: Partition, timers: Timers
+    ) -> bool:
+        """False counts can at most double the time of a masked round's takeover."""
+        if self.is_timed_out and partition.slices not in self._takeovers:
+            seconds = compute_takeover_seconds(view, inputs, partition) if view.is_masked else 0.0
+            gains = (self._gains.get(item) for item in partition.committee[: view.threshold])
+            gain_time = max([self._progress_time, *(item[1] for item in gains if item)])
+            if timers.has_reached(
+                min(self._progress_time + seconds, gain_time + MAX_GAIN_INTERVAL_FRACTION * seconds)
+            ):
+                self._takeovers.add(partition.slices)
+        return partition.slices in self._takeovers
 
     def observe_progress(
         self, view: RoundView, inputs: InputTable, pending: Collection[Partition], timers: Timers
@@ -201,7 +239,7 @@ class StandbyPolicy:
         if rank <= 1 and is_catching_up(view, inputs, partition) and is_in_tail(view, inputs):
             # It works like an active machine, so the slowest of them delays nobody.
             return Demand(partition.slices, None)
-        if not rank or is_urgent or (has_reports and self.is_timed_out):
+        if not rank or is_urgent or (has_reports and self._is_takeover_due(view, inputs, partition, timers)):
             return Demand(partition.slices, rank)
         if view.machine in self._slow_machines or (view.is_masked and rank > 1):
             return None

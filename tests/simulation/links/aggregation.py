@@ -62,17 +62,22 @@ class Case:
     hedge_delay: float = EARLY_HEDGE_DELAY_SECONDS
     backlog_fraction: float = standbys.MAX_BACKLOG_FRACTION
     lag_fraction: float = standbys.MIN_LAG_FRACTION
+    lag_factor: float = standbys.MIN_LAG_FACTOR
     selects_sources: bool = True
     seed: int = 0
 
 
 class Figures(NamedTuple):
-    """`decision_seconds` follow the last commit. `read_ratio` is relative to the bytes of three readers."""
+    """`decision_seconds` follow the last commit. `read_ratio` is relative to the bytes of three readers.
+
+    `standby_ratio` is the part of it that standbys have read.
+    """
 
     saved_seconds: float
     submission_seconds: float
     decision_seconds: float
     read_ratio: float
+    standby_ratio: float
 
 
 @dataclass
@@ -93,7 +98,7 @@ class HostPool(Pool):
         super().__init__(simulation.links, host, simulation.hosts, None)
         self._simulation = simulation
 
-    async def read_chunks(self, endpoint, arrival, byte_count):
+    async def read_chunks(self, endpoint, arrival, byte_count, is_standby):
         simulation, links, session = self._simulation, self._links, self.get_peer(endpoint)
         session.open_connections(session.count_connections(byte_count))
         await asyncio.sleep(links.get_delay(self._host, session.sender))
@@ -103,6 +108,7 @@ class HostPool(Pool):
             await asyncio.sleep(1000 if simulation.case.failure == "cut" else 0)
             raise UnavailableError("the holder is down")
         simulation.read_bytes += byte_count
+        simulation.standby_bytes += is_standby * byte_count
         if session.sender != self._host:
             await asyncio.shield(simulation.group.create_task(links.transmit_body(session, byte_count)))
 
@@ -143,9 +149,15 @@ class Aggregator:
             get_traffic_class=lambda: TrafficClass(2 * (self._priorities[job] >= FIRST_STANDBY_PRIORITY)),
         )
         self._transfer_jobs.add(transfer_job)
+        active = self.coordinator.view.active_partitions
         await self.downloads.run_job(
             transfer_job,
-            lambda source: self.downloads.pool.read_chunks(source.peer, update.arrivals[source.part], size),
+            lambda source: self.downloads.pool.read_chunks(
+                source.peer,
+                update.arrivals[source.part],
+                size,
+                all(slices[-1] not in item.slices for item in active),
+            ),
             lambda *_: None,
         )
 
@@ -230,7 +242,7 @@ class Simulation:
         slow_hosts = self._generator.sample(range(MEMBER_COUNT), SLOW_COUNT)
         self.slowness = [SLOW_FACTOR if host in slow_hosts else 1 for host in range(MEMBER_COUNT)]
         self.links = Links([LINK_MBIT / item for item in self.slowness], 0.0001, case.seed)
-        self.updates, self.failed_hosts, self.read_bytes = {}, (), 0
+        self.updates, self.failed_hosts, self.read_bytes, self.standby_bytes = {}, (), 0, 0
         self.aggregators = [Aggregator(self, host) for host in range(MEMBER_COUNT)]
 
     def send_message(self, sender, receiver, handle, *arguments):
@@ -294,7 +306,7 @@ class Simulation:
             saved_time = read_loop_time()
             await self.is_decided.wait()
             seconds = saved_time, saved_time - max(start_times), read_loop_time() - saved_time
-            figures = Figures(*seconds, self.read_bytes / REQUIRED_BYTES)
+            figures = Figures(*seconds, self.read_bytes / REQUIRED_BYTES, self.standby_bytes / REQUIRED_BYTES)
             for task in asyncio.all_tasks() - {asyncio.current_task()}:
                 task.cancel()
         return figures
@@ -302,7 +314,7 @@ class Simulation:
 
 def measure_round(case):
     fractions = {"MAX_BACKLOG_FRACTION": case.backlog_fraction, "MIN_LAG_FRACTION": case.lag_fraction}
-    with use_hash_signatures(), mock.patch.multiple(standbys, **fractions):
+    with use_hash_signatures(), mock.patch.multiple(standbys, MIN_LAG_FACTOR=case.lag_factor, **fractions):
         return run_in_virtual_time(Simulation(case).run_round())[0]
 
 
@@ -317,6 +329,7 @@ CASES = {
     "burst": {},
     "burst-earlier": _EARLIER,
     **{f"burst-earlier-{key}": {key: value} for key, value in _EARLIER.items()},
+    "burst-any-lag": {"lag_factor": 1},
     "burst-killed": {"failure": "killed"},
     "burst-killed-earlier": {"failure": "killed", **_EARLIER},
     "spread": {"spread_seconds": 30},

@@ -1,9 +1,11 @@
 """What the standbys of a masked round read before they are needed."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from fedvault.coordination import jobs
-from fedvault.coordination.inputs import Demand, InputTable
+from fedvault.coordination.inputs import Demand, InputTable, compute_reading_limit
 from fedvault.coordination.standbys import SLACK_SECONDS, StandbyPolicy
 from fedvault.coordination.timers import Timers
 from tests.support.coordinated_round import MEASUREMENT, Round
@@ -33,6 +35,10 @@ class Standby:
                 )
         for neighbor in self.view.neighbors:
             self.policy.add_count(neighbor, measured_counts[0])
+
+    def set_input_seconds(self, seconds):
+        """Make a partition of one update take `seconds` on the machine's link of 1 Gbit/s."""
+        self.view.slice_bytes = round(seconds * 125e6)
 
     def list_states(self, now=0.0, is_urgent=False):
         """Return what the machine does as the first standby, and as the second."""
@@ -69,8 +75,8 @@ def test_first_standby_with_a_short_backlog_reads_the_last_updates_like_an_activ
 
 @pytest.mark.parametrize(
     ("counts", "expected_ranks"),
-    [((5,), [0, 1]), ((6,), [1, None]), ((5, 7), [1, None]), ((5, 6), [0, 1])],
-    ids=["lagging", "short_lag", "caught_up", "still_behind"],
+    [((4,), [0, 1]), ((5,), [1, None]), ((6,), [1, None]), ((4, 7), [1, None]), ((4, 6), [0, 1])],
+    ids=["lagging", "over_half", "short_lag", "caught_up", "still_behind"],
 )
 def test_standby_replaces_a_machine_that_lags_in_a_burst(counts, expected_ranks):
     standby = Standby(8, announced_count=4, measured_counts=(8, 0))
@@ -91,7 +97,7 @@ def test_standby_replaces_a_machine_that_lags_in_a_burst(counts, expected_ranks)
 
 
 @pytest.mark.parametrize(
-    ("announced_count", "own_count", "is_stopped"), [(4, 5, True), (4, 6, False), (0, 5, False)]
+    ("announced_count", "own_count", "is_stopped"), [(4, 4, True), (4, 5, False), (0, 4, False)]
 )
 def test_lagging_machine_reads_nothing_while_its_member_uploads(announced_count, own_count, is_stopped):
     standby = Standby(8, announced_count, measured_counts=(own_count, 0))
@@ -105,6 +111,54 @@ def test_lagging_machine_reads_nothing_while_its_member_uploads(announced_count,
         policy.create_demand(view, inputs, partition, False, Timers(now)) for now in (0, SLACK_SECONDS)
     ]
     assert [item is None for item in demands] == [False, is_stopped]
+
+
+def test_first_standby_does_not_read_ahead_if_a_few_large_updates_fill_its_link():
+    standby = Standby(1, announced_count=3)
+    standby.set_input_seconds(0.25)
+    assert standby.list_states() == ["reading", None]
+    standby.set_input_seconds(0.3)
+    assert standby.list_states() == ["paused", None]
+
+
+@pytest.mark.parametrize(
+    ("input_seconds", "gain_interval", "expected_seconds"),
+    [(0.01, 100, SLACK_SECONDS), (1, 100, 4), (1, 5, 4), (1, 3, 12), (1, 1, 12)],
+    ids=["small", "stopped", "rare_gains", "slow", "healthy"],
+)
+def test_long_takeover_waits_for_an_active_machine_that_advances(
+    input_seconds, gain_interval, expected_seconds
+):
+    """The inputs are final, and the standby lacks all 12. A takeover that has begun continues."""
+    standby = Standby(TRAINER_COUNT, measured_counts=(TRAINER_COUNT, 0))
+    standby.set_input_seconds(input_seconds)
+    other = next(
+        item
+        for item in standby.view.ranked_partitions[3].committee[:3]
+        if item in standby.view.ranked_partitions[4].committee[:3]
+    )
+    reading_times, times = [], [step / 2 for step in range(40)]
+    for now in times:
+        standby.policy.add_count(other, 20 + int(now / gain_interval))
+        if standby.list_states(now)[1] == "reading":
+            reading_times.append(now)
+    assert reading_times == [now for now in times if now >= expected_seconds]
+
+
+@pytest.mark.parametrize(
+    ("privacy", "trainer_count", "expected_count"),
+    [("masked", 40, 3), ("masked", 100, 11), ("plaintext", 100, 3)],
+)
+def test_concurrent_reads_of_large_updates_grow_with_a_masked_rounds_trainers(
+    privacy, trainer_count, expected_count
+):
+    """Each read has 50 MB."""
+    config = SimpleNamespace(trainers=range(trainer_count), is_masked=privacy == "masked")
+    statements = [item.signed.statement for item in Round(TRAINER_COUNT).updates.values()]
+    inputs = InputTable(50 * 10**6, compute_reading_limit(config))
+    for statement in statements:
+        inputs.add_announced(statement)
+    assert len(inputs.select_reads([Demand(range(1), None)], Timers(0))) == expected_count
 
 
 def test_paused_demand_keeps_its_reads_and_starts_none():
