@@ -6,8 +6,8 @@ from functools import partial
 from itertools import chain, zip_longest
 from statistics import median_low
 
-from fedvault.aggregation.partitions import plan_partitions
 from fedvault.client.session import Session
+from fedvault.client.submitting.announcements import Announcer, compute_first_stripe
 from fedvault.client.submitting.encoded_updates import EncodedUpdate
 from fedvault.client.submitting.signing_keys import load_submit_key
 from fedvault.errors import RefusedError
@@ -15,7 +15,6 @@ from fedvault.formats import requests
 from fedvault.formats.blobs import Receipt, list_holders
 from fedvault.formats.blocks import RecordProof
 from fedvault.formats.config import Config, Endpoint, StorageNode
-from fedvault.formats.encoding import encode
 from fedvault.formats.round_records import MaskedUpdateRecord, UpdateRecord
 from fedvault.formats.statements import MemberSignature, SignedStatement, Statement, sign_statement
 from fedvault.ledger.access.authorization import check_round_open
@@ -104,8 +103,7 @@ class SignedUpdate:
 
     async def complete_statement(self) -> Statement:
         if (statement := self.statement) is None:
-            self._sender.statement = statement = await self.encoded.complete_statement(self._session)
-            self._sender.announce_holders()
+            self._sender.set_statement(statement := await self.encoded.complete_statement(self._session))
         return statement
 
     def sign_request(self, holders: tuple[int, ...]) -> SignedStatement:
@@ -173,38 +171,27 @@ class _ShardSender:
         self._consortium_id = session.genesis.consortium_id
         self._gateways = session.gateways.addresses if session.gateways else ()
         self.statement = None if encoded.masker else encoded.statement
-        self._holders: list[int | None] = [None] * encoded.shards.geometry.shard_count
-        self._announced_count, self._acknowledged_indexes = 0, set[int]()
+        self._sent_indexes, self._acknowledged_indexes = set[int](), set[int]()
         self.is_nearly_stored = asyncio.Event()
-        self._aggregators = {
-            machine.get_endpoint(head.config)
-            for partition in plan_partitions(session.genesis, head.config)
-            for machine in partition.committee[: head.config.aggregator_threshold]
-        }
+        self._announcer = Announcer(session.pool, session.genesis, head.config, encoded.shards.table)
+        if self.statement:
+            self._announcer.set_statement(self.statement)
 
-    def announce_holders(self) -> None:
-        """Let the aggregators read shards from the nodes' memory while the others are still being sent.
-
-        The first announcement starts their reads, the second has enough shards, and the last has all sources.
-        """
-        holders, code = self._holders, self._encoded.statement.blob.header.code
-        counts = (code.data_shards + 1) // 2, code.data_shards + 1, code.shard_count
-        sent_count = len(holders) - holders.count(None)
-        if self.statement and any(self._announced_count < count <= sent_count for count in counts):
-            table = b"" if self._announced_count else self._encoded.shards.table
-            announcement = encode(requests.AnnounceUpdate(self.statement, tuple(holders), table))
-            self._announced_count = sent_count
-            for endpoint in self._aggregators:
-                self._pool.notify(endpoint, announcement)
+    def set_statement(self, statement: Statement) -> None:
+        self.statement = statement
+        self._announcer.set_statement(statement)
 
     def _record_holder(self, node_id: int, index: int) -> None:
-        self._holders[index] = node_id
-        self.announce_holders()
+        self._sent_indexes.add(index)
+        self._announcer.add_shard(index, node_id)
         self._check_progress()
 
     def _check_progress(self) -> None:
-        data_shards = self._encoded.shards.geometry.data_shards
-        if None not in self._holders and len(self._acknowledged_indexes) >= data_shards:
+        geometry = self._encoded.shards.geometry
+        if (
+            len(self._sent_indexes) == geometry.shard_count
+            and len(self._acknowledged_indexes) >= geometry.data_shards
+        ):
             self.is_nearly_stored.set()
 
     async def send_shard(self, node: StorageNode, index: int) -> Receipt:
@@ -239,17 +226,18 @@ class _ShardSender:
     async def forward_shards(
         self, holders: Mapping[int, StorageNode], replace_holder: Callable[[int], bool]
     ) -> dict[int, Receipt]:
-        """The trainers start at different stripes, so that no committee gets all of their slices at once."""
-        encoded, trainers = self._encoded, list(self._config.trainers)
+        encoded = self._encoded
         request = requests.StoreShard(self._signed, 0, encoded.shards.table)
-        rank, stripe_count = trainers.index(encoded.statement.member), encoded.shards.geometry.stripe_count
         upload = ForwardedUpload(
             self._uploads,
             request,
             holders,
             replace_holder,
             partial(_read_range, encoded),
-            rank * stripe_count // len(trainers),
+            compute_first_stripe(
+                self._config, encoded.statement.member, encoded.shards.geometry.stripe_count
+            ),
+            self._announcer.add_stripes,
         )
         receipts = await upload.run(self._list_gateway_nodes())
         for index in receipts:
