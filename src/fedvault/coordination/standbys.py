@@ -5,7 +5,7 @@ machine waits for the others until a timeout. Reports of progress only move work
 that timeout, every machine reads whatever lacks a proof.
 
 In a masked round, the standbys' reads would be two fifths of all. So until that timeout only the first
-standby reads, and not in a burst, which fills the links, unless an active machine lags (journal/2093, 2360).
+standby reads, and not in a burst, which fills the links, unless an active machine lags (journal/2093, 2540).
 """
 
 import math
@@ -32,16 +32,16 @@ WINDOW_STEP_COUNT, GRACE_SECONDS, SLOW_FACTOR = 4, 2.0, 4
 MAX_BACKLOG_FRACTION, IDLE_SECONDS = 1 / 3, 2.0
 # Large updates fill the links although few are missing, so the backlog is also limited in transfer time.
 MAX_BACKLOG_SECONDS = 1.0
-# A standby's takeover lasts as long as the transfer of its backlog. Until that time has passed, it waits for
-# active machines whose counts grow at intervals of at most this fraction of it (journal/2540).
-MAX_GAIN_INTERVAL_FRACTION = 1 / 3
+# A standby of a masked round waits for active machines whose counts grow in each interval, for at most this
+# many intervals. Together they last as long as its takeover would, and each at least SLACK_SECONDS.
+TAKEOVER_INTERVAL_COUNT = 3
 # The reads of this last fraction of the trainers' updates are on the round's critical path.
 TAIL_FRACTION = 1 / 8
 # A masked round has no slow machines. One lags if its count is behind that of the threshold by this fraction
 # of the trainers, and has not caught up after SLACK_SECONDS. It is last in its committees, but keeps reading.
 MIN_LAG_FRACTION = 1 / 4
 # That count must also be this multiple of its own. Otherwise it finishes about as early as its standbys.
-MIN_LAG_FACTOR = 2
+MIN_LAG_FACTOR = 4
 
 
 def compute_takeover_seconds(view: RoundView, inputs: InputTable, partition: Partition) -> float:
@@ -114,7 +114,7 @@ class StandbyPolicy:
 
     def get_reported_count(self, view: RoundView) -> int:
         count = self.get_count(view.machine)
-        return count - count % self._get_step(view)
+        return count if view.is_masked and view.is_final else count - count % self._get_step(view)
 
     def _compare_machines(self, view: RoundView, timers: Timers) -> None:
         counts = {item: self.get_count(item) for item in view.active_neighbors}
@@ -177,14 +177,22 @@ class StandbyPolicy:
     def _is_takeover_due(
         self, view: RoundView, inputs: InputTable, partition: Partition, timers: Timers
     ) -> bool:
-        """False counts can at most double the time of a masked round's takeover."""
-        if self.is_timed_out and partition.slices not in self._takeovers:
-            seconds = compute_takeover_seconds(view, inputs, partition) if view.is_masked else 0.0
-            gains = (self._gains.get(item) for item in partition.committee[: view.threshold])
-            gain_time = max([self._progress_time, *(item[1] for item in gains if item)])
-            if timers.has_reached(
-                min(self._progress_time + seconds, gain_time + MAX_GAIN_INTERVAL_FRACTION * seconds)
-            ):
+        """In a masked round, a standby for which the earlier machines may suffice has a second timeout.
+
+        False counts delay a takeover by at most these two timeouts (journal/2540).
+        """
+        if not (self.is_timed_out and view.is_masked):
+            return self.is_timed_out
+        if partition.slices not in self._takeovers:
+            seconds = compute_takeover_seconds(view, inputs, partition)
+            interval = max(SLACK_SECONDS, seconds / TAKEOVER_INTERVAL_COUNT)
+            timeout = TAKEOVER_INTERVAL_COUNT * interval
+            predecessors = partition.committee[: partition.committee.index(view.machine)]
+            gains = (self._gains[item][1] for item in predecessors[: view.threshold] if item in self._gains)
+            due_time = min(self._progress_time + timeout, max([self._progress_time, *gains]) + interval)
+            complete_count = sum(self.get_count(item) >= len(view.members) for item in predecessors)
+            is_spare = len(predecessors) > view.threshold and complete_count >= view.threshold
+            if timers.has_reached(due_time + is_spare * timeout):
                 self._takeovers.add(partition.slices)
         return partition.slices in self._takeovers
 

@@ -75,8 +75,8 @@ def test_first_standby_with_a_short_backlog_reads_the_last_updates_like_an_activ
 
 @pytest.mark.parametrize(
     ("counts", "expected_ranks"),
-    [((4,), [0, 1]), ((5,), [1, None]), ((6,), [1, None]), ((4, 7), [1, None]), ((4, 6), [0, 1])],
-    ids=["lagging", "over_half", "short_lag", "caught_up", "still_behind"],
+    [((2,), [0, 1]), ((3,), [1, None]), ((6,), [1, None]), ((2, 7), [1, None]), ((2, 6), [0, 1])],
+    ids=["lagging", "over_a_quarter", "short_lag", "caught_up", "still_behind"],
 )
 def test_standby_replaces_a_machine_that_lags_in_a_burst(counts, expected_ranks):
     standby = Standby(8, announced_count=4, measured_counts=(8, 0))
@@ -97,7 +97,7 @@ def test_standby_replaces_a_machine_that_lags_in_a_burst(counts, expected_ranks)
 
 
 @pytest.mark.parametrize(
-    ("announced_count", "own_count", "is_stopped"), [(4, 4, True), (4, 5, False), (0, 4, False)]
+    ("announced_count", "own_count", "is_stopped"), [(4, 2, True), (4, 3, False), (0, 2, False)]
 )
 def test_lagging_machine_reads_nothing_while_its_member_uploads(announced_count, own_count, is_stopped):
     standby = Standby(8, announced_count, measured_counts=(own_count, 0))
@@ -121,28 +121,43 @@ def test_first_standby_does_not_read_ahead_if_a_few_large_updates_fill_its_link(
     assert standby.list_states() == ["paused", None]
 
 
-@pytest.mark.parametrize(
-    ("input_seconds", "gain_interval", "expected_seconds"),
-    [(0.01, 100, SLACK_SECONDS), (1, 100, 4), (1, 5, 4), (1, 3, 12), (1, 1, 12)],
-    ids=["small", "stopped", "rare_gains", "slow", "healthy"],
-)
-def test_long_takeover_waits_for_an_active_machine_that_advances(
-    input_seconds, gain_interval, expected_seconds
-):
-    """The inputs are final, and the standby lacks all 12. A takeover that has begun continues."""
+def find_takeover_times(input_seconds, get_counts):
+    """Return when the machine starts to read as the first and as the second standby, in a final round.
+
+    It lacks all 12 inputs. `get_counts(now)` has those of the two machines that are active in both partitions.
+    """
     standby = Standby(TRAINER_COUNT, measured_counts=(TRAINER_COUNT, 0))
     standby.set_input_seconds(input_seconds)
-    other = next(
-        item
-        for item in standby.view.ranked_partitions[3].committee[:3]
-        if item in standby.view.ranked_partitions[4].committee[:3]
-    )
-    reading_times, times = [], [step / 2 for step in range(40)]
+    first, second = (item.committee[:3] for item in standby.view.ranked_partitions[3:])
+    times, reading_times = [step / 2 for step in range(60)], ([], [])
     for now in times:
-        standby.policy.add_count(other, 20 + int(now / gain_interval))
-        if standby.list_states(now)[1] == "reading":
-            reading_times.append(now)
-    assert reading_times == [now for now in times if now >= expected_seconds]
+        for machine, count in zip([item for item in first if item in second], get_counts(now), strict=True):
+            standby.policy.add_count(machine, count)
+        for state, entries in zip(standby.list_states(now), reading_times, strict=True):
+            entries.extend([now] if state == "reading" else [])
+    assert all(entries == times[times.index(entries[0]) :] for entries in reading_times)
+    return tuple(entries[0] for entries in reading_times)
+
+
+@pytest.mark.parametrize(
+    ("input_seconds", "gain_interval", "expected_seconds"),
+    [(0.01, 100, SLACK_SECONDS), (0.01, 0.5, 1.5), (1, 100, 4), (1, 5, 4), (1, 3, 12)],
+    ids=["small_stopped", "small_advancing", "stopped", "rare_gains", "advancing"],
+)
+def test_takeover_waits_for_an_active_machine_that_advances_but_not_longer_than_it_takes(
+    input_seconds, gain_interval, expected_seconds
+):
+    times = find_takeover_times(input_seconds, lambda now: (min(4 + int(now / gain_interval), 11), 12))
+    assert times[0] == expected_seconds
+
+
+@pytest.mark.parametrize(
+    ("counts", "expected_times"),
+    [((11, 11), (4, 4)), ((11, 12), (4, 16)), ((12, 12), (4, 16))],
+    ids=["two_missing", "one_missing", "false_counts"],
+)
+def test_second_standby_has_a_second_timeout_if_the_first_may_suffice(counts, expected_times):
+    assert find_takeover_times(1, lambda now: counts) == expected_times
 
 
 @pytest.mark.parametrize(
