@@ -82,7 +82,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2341 Duplicates on a slow link](2341-duplicates-on-a-slow-link.md) | Behind a slow proxy or gateway, a transfer is not hedged while the process's own backlog explains its time. | Holds |
 | [2342 Storage nodes add the parity](2342-nodes-add-the-parity.md) | Any node codes a window of a slow trainer's masked update, and only the holders verify it. | Holds |
 | [2343 A storage node's CPU time](2343-a-storage-nodes-cpu-time.md) | A cached read needs no database. The read barriers stay. | Holds |
-| [2360 Fewer reads in a burst](2360-fewer-reads-in-a-burst.md) | A standby reads ahead only outside a burst, or for a machine that lags. Early reads are hedged later. | Holds |
+| [2360 Fewer reads in a burst](2360-fewer-reads-in-a-burst.md) | A standby reads ahead only outside a burst, or for a machine that lags. Early reads are hedged later. | Revised by [2540](2540-standbys-wait-for-progress.md) |
 | [2361 Evenly spread holders](2361-evenly-spread-holders.md) | Every member gets the same number of a round's shards, and one of its own update. The fluid model shows no gain by itself. | Holds |
 | [2362 An aggregator's CPU time and last steps](2362-an-aggregators-cpu-time-and-last-steps.md) | Projections are over a third of its time. The decision is not signed before the last certificate. | Holds |
 | [2363 An aggregator's memory and disk](2363-aggregator-memory-and-disk.md) | The parent, the sums and model 0 go to files, and the memory limit follows the trainers. Summed slices are kept. | Holds |
@@ -102,6 +102,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2424 The origin of a saved whole model](2424-the-origin-of-a-saved-whole-model.md) | A new task's spec names the model whose files it starts from, so revocations reach it. | Holds |
 | [2480 The store's forecast](2480-the-stores-forecast.md) | The growth comes from the ledger, and the room from the nodes' claims, within the caps and limited against f liars. | Holds |
 | [2490 Transformers decides what a checkpoint means](2490-transformers-decides-what-a-checkpoint-means.md) | Renamed tensors, ties and differing configs are resolved by the installed library, or refused. | Holds |
+| [2540 Standbys wait for machines that advance](2540-standbys-wait-for-progress.md) | A takeover's timeout follows its transfer time and the active machines' counts, and the second standby starts later. | Holds |
+| [2541 More reads at once](2541-more-reads-at-once.md) | The limit on unfinished reads grows with the trainers. A holder that was asked before its shard arrived is asked again. | Holds |
+| [2542 Reads during a forwarded upload](2542-reads-during-an-upload.md) | Trainers start at different stripes, and aggregators read open uploads. Shards at their readers would save 4%. | Holds |
 
 ## Ledger
 
