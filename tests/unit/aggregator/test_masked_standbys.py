@@ -124,7 +124,7 @@ def test_first_standby_does_not_read_ahead_if_a_few_large_updates_fill_its_link(
 def find_takeover_times(input_seconds, get_counts):
     """Return when the machine starts to read as the first and as the second standby, in a final round.
 
-    It lacks all 12 inputs. `get_counts(now)` has those of the two machines that are active in both partitions.
+    It lacks all 12 inputs. `get_counts(now)` has those of the two machines that both partitions share.
     """
     standby = Standby(TRAINER_COUNT, measured_counts=(TRAINER_COUNT, 0))
     standby.set_input_seconds(input_seconds)

@@ -55,7 +55,7 @@ def test_false_holders_delay_no_read_after_the_certificate(slow_seconds):
 
 @pytest.mark.parametrize("refusal_seconds", [REPLY_SECONDS, 1.5], ids=["before", "after"])
 def test_holders_that_were_asked_before_their_shards_arrived_are_asked_once_more(refusal_seconds):
-    """One holder stalls, so the read would not even fail until its timeout. The certificate follows at 1 s."""
+    """One holder stalls, so the read would not even fail until its timeout. The upload ends at 1 s."""
     request_counts = dict.fromkeys(HOLDERS, 0)
 
     class EarlyPool(UnmeasuredPool):

@@ -162,7 +162,7 @@ class PartialUploads:
         return self._sign_receipt(upload)
 
     async def wait_for_chunks(self, blob: Blob, shard_index: int, stripes: range) -> TemporaryShard | None:
-        """Return the file of an update's open upload once it has `stripes`. The upload may end at any time."""
+        """Return the file of an update's open upload once it has `stripes`. It may end at any time."""
         upload = self._partial_uploads.get(("member", blob.header.member, ReceiptClaim(blob, shard_index, 0)))
         if upload is None:
             return None
