@@ -122,6 +122,23 @@ def test_absent_key_is_searched_once_until_it_is_written(tmp_path):
                 database.read_value(b"key")
 
 
+def test_absent_key_needs_no_query_after_a_restart(tmp_path):
+    append_rows(path := tmp_path / DATABASE_NAME, rows := {b"%d" % index: b"row" for index in range(99)}, b"1")
+    with closing(LedgerDatabase(path)) as database:
+        database.verify_history()
+        assert {key: database.read_value(key) for key in rows} == rows
+        with hide_history(path):
+            assert database.read_value(b"absent") is None
+
+
+def test_key_that_was_damaged_before_the_start_is_not_taken_for_absent(tmp_path):
+    append_rows(path := tmp_path / DATABASE_NAME, {b"key": b"value"}, b"1")
+    execute_sql(path, "UPDATE history SET key = CAST('kez' AS BLOB)")
+    with closing(LedgerDatabase(path)) as database, pytest.raises(CorruptDatabaseError, match="checksum"):
+        database.verify_history()
+        database.read_value(b"key")
+
+
 @pytest.mark.parametrize("key", [b"b", b"bb", b"c\xff"])
 def test_empty_range_is_scanned_once_until_a_key_in_it_is_written(tmp_path, key):
     with closing(LedgerDatabase(tmp_path / DATABASE_NAME)) as database:

@@ -15,14 +15,13 @@ from fedvault.errors import DurabilityError, InvalidInputError
 from fedvault.formats.blocks import Block, EpochProof, Header
 from fedvault.formats.encoding import decode, decode_typed, encode
 from fedvault.runtime.files import create_empty_file
+from fedvault.services.validator.key_filter import KeyFilter
 from fedvault.services.validator.range_sums import RangeSums, RowSummary, is_oversized
 
 FORMAT_VERSION = 1
 BLOCK_PAGE_SIZE = 64
 CHECKSUM_SIZE = 4
 READ_SIZE = 2**20
-# The checks of one update read about ten absent keys, each several times within seconds.
-MAX_ABSENT_KEYS = 4096
 MAX_EMPTY_RANGES = 256
 
 _ACCESS_ERROR_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY)
@@ -113,10 +112,10 @@ class LedgerDatabase:
         self.path = path
         self._range_sums: RangeSums | None = None
         self._block_count = 0
-        # The keys that a verified read has not found, and `append` has not written since. They are the most
-        # expensive to read. Rows are not cached, so every returned row is verified on disk (journal/2170).
-        self._absent_keys: set[bytes] = set()
-        # The same for the (start, end) of scans.
+        # Every key that `verify_history` has read or `append` has written. Most reads are of absent keys.
+        # Rows are not cached, so every returned row is verified on disk (journal/2600).
+        self._key_filter: KeyFilter | None = None
+        # The (start, end) of the verified scans without a row, in which `append` has not written since.
         self._empty_ranges: set[tuple[bytes, bytes]] = set()
         create_empty_file(path)
         try:
@@ -165,12 +164,13 @@ class LedgerDatabase:
 
     def _read_rows(self, query: str, *parameters: object) -> list[tuple[Any, bytes]]:
         """Return the (key, value) rows of `query`, each verified against its checksum."""
-        rows = []
-        for key, data in self._run_query(query, *parameters):
-            if not isinstance(data, bytes) or data != _add_checksum(key, value := data[CHECKSUM_SIZE:]):
-                raise CorruptDatabaseError(f"{self.path}: checksum mismatch in the row with key={key!r}")
-            rows.append((key, value))
-        return rows
+        return [(key, self._verify_row(key, data)) for key, data in self._run_query(query, *parameters)]
+
+    def _verify_row(self, key: Any, data: object) -> bytes:
+        """Return the value in `data`, without its checksum."""
+        if not isinstance(data, bytes) or data != _add_checksum(key, value := data[CHECKSUM_SIZE:]):
+            raise CorruptDatabaseError(f"{self.path}: checksum mismatch in the row with key={key!r}")
+        return value
 
     def _check_neighbors(self, key: bytes) -> None:
         """Verify the rows of `history` on both sides of `key`.
@@ -182,12 +182,13 @@ class LedgerDatabase:
         self._read_rows(f"{_ROW_QUERY} WHERE key >= ? ORDER BY key LIMIT 2", key)
 
     def _iterate_summaries(self, condition: str = "", *parameters: bytes) -> Iterator[RowSummary]:
-        columns = f"CAST(key AS BLOB), {_CHECKSUM_COLUMN}, length(value)"
+        """Each row is verified, because the checksum is all that protects its key."""
         try:
-            for key, checksum, size in self._connection.execute(
-                f"SELECT {columns} FROM history {condition} ORDER BY key", parameters
-            ):
-                yield key or b"", int.from_bytes(checksum or b""), size or 0
+            query = f"{_ROW_QUERY} {condition} ORDER BY key"
+            with closing(self._connection.execute(query, parameters)) as cursor:
+                for key, data in cursor:
+                    self._verify_row(key, data)
+                    yield key, _get_checksum(data), len(data)
         except sqlite3.DatabaseError as error:
             raise self._translate_error(error) from error
 
@@ -214,32 +215,48 @@ class LedgerDatabase:
 
         A page whose write the disk has lost has valid checksums in its rows, and only changes their sum.
         """
-        range_sums = RangeSums(self._iterate_summaries())
+        key_filter = KeyFilter()
+
+        def add_key(row: RowSummary) -> RowSummary:
+            key_filter.add_key(row[0])
+            return row
+
+        range_sums = RangeSums(map(add_key, self._iterate_summaries()))
         self._run_query(_SUM_SCHEMA)
         for _, data in self._read_rows("SELECT id, data FROM history_sum"):
             stored_sum, checkpoint_checksum = decode(data, tuple[int, int])
             is_current = checkpoint_checksum == zlib.crc32(self.read_checkpoint() or b"")
             if is_current and stored_sum != range_sums.total:
                 raise CorruptDatabaseError(f"{self.path}: rows of the table history are missing or outdated")
-        self._range_sums = range_sums
+        self._range_sums, self._key_filter = range_sums, key_filter
         ((self._block_count,),) = self._run_query("SELECT coalesce(max(height) + 1, 0) FROM blocks")
 
     def read_value(self, key: bytes) -> bytes | None:
-        if key in self._absent_keys:
+        if self._is_known_absent(key):
             return None
-        if (value := self._read_stored_value(key)) is None:
-            if len(self._absent_keys) >= MAX_ABSENT_KEYS:
-                self._absent_keys.clear()
-            self._absent_keys.add(key)
-        return value
-
-    def _read_stored_value(self, key: bytes) -> bytes | None:
         rows = self._read_rows(f"{_ROW_QUERY} WHERE key = ?", key)
         self._verify_range(key)
         if rows:
             return rows[0][1]
         self._check_neighbors(key)
         return None
+
+    def _is_known_absent(self, key: bytes) -> bool:
+        return self._key_filter is not None and not self._key_filter.may_contain(key)
+
+    def _read_replaced_checksums(self, keys: Sequence[bytes]) -> dict[bytes, int]:
+        """Verify the position and the range of each of `keys`; return the checksums of those that exist."""
+        checksums, keys_by_range = {}, {}
+        for key in keys:
+            if (value := self.read_value(key)) is not None:
+                checksums[key] = _get_checksum(_add_checksum(key, value))
+            elif self._range_sums and self._is_known_absent(key):
+                # A row that a damaged key misplaces would hide that key from `_check_neighbors`.
+                self._check_neighbors(key)
+                keys_by_range[self._range_sums.find_range(key)] = key
+        for key in keys_by_range.values():
+            self._verify_range(key)
+        return checksums
 
     def scan_values(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         if (start, end) in self._empty_ranges:
@@ -303,17 +320,12 @@ class LedgerDatabase:
     ) -> None:
         connection = self._connection
         history_rows = [(key, _add_checksum(key, value)) for key, value in writes.items()]
-        sum_changes = {key: _get_checksum(data) for key, data in history_rows}
-        self._absent_keys.difference_update(keys := sorted(writes))
+        keys = sorted(writes)
         self._empty_ranges = {
             (start, end)
             for start, end in self._empty_ranges
             if bisect_left(keys, start) == bisect_left(keys, end)
         }
-        for key in writes:
-            # A row that a damaged key misplaces would hide that key from `_check_neighbors`.
-            if (old_value := self._read_stored_value(key)) is not None:
-                sum_changes[key] -= _get_checksum(_add_checksum(key, old_value))
         block_rows = [
             (block.header.height, block.header.first_index, _add_checksum(block.header.height, encode(block)))
             for block in blocks
@@ -323,7 +335,10 @@ class LedgerDatabase:
             for proof in epoch_proofs
         ]
         try:
+            # The reads are inside the transaction, which saves each of them its own file locks.
             connection.execute("BEGIN")
+            old_checksums = self._read_replaced_checksums(keys)
+            sum_changes = {key: _get_checksum(data) - old_checksums.get(key, 0) for key, data in history_rows}
             connection.executemany("INSERT INTO blocks VALUES (?, ?, ?)", block_rows)
             connection.executemany("INSERT OR REPLACE INTO history VALUES (?, ?)", history_rows)
             connection.executemany("INSERT OR REPLACE INTO epochs VALUES (?, ?)", epoch_rows)
@@ -336,12 +351,14 @@ class LedgerDatabase:
                 connection.execute("INSERT OR REPLACE INTO history_sum VALUES (0, ?)", (data,))
             connection.execute("COMMIT")
         except sqlite3.DatabaseError as error:
-            # A read before the process stops would take uncommitted rows for damage.
+            raise self._translate_error(error) from error
+        finally:
+            # After a failure, a read before the process stops would take uncommitted rows for damage.
             with suppress(sqlite3.DatabaseError):
                 connection.rollback()
-            raise self._translate_error(error) from error
-        if self._range_sums is not None:
+        if self._range_sums is not None and self._key_filter is not None:
             for key, change in sum_changes.items():
                 self._range_sums.add_change(key, change)
+                self._key_filter.add_key(key)
         if blocks:
             self._block_count = blocks[-1].header.height + 1
