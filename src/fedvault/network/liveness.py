@@ -9,11 +9,34 @@ Silence is the sum of the intervals that were checked, so a pause of this proces
 
 import asyncio
 from collections.abc import Callable
+from contextvars import Context, copy_context
+from weakref import WeakValueDictionary
 
 from fedvault.network.limits import Limits
 
-# Checks are rounded to this fraction of `ping_interval`, so that many connections share one wakeup.
+# Checks are rounded to this fraction of their interval, so that many connections share one wakeup.
 TIMER_STEPS_PER_INTERVAL = 4
+
+
+class _SharedTimer:
+    """One timer of the event loop for all `checks` that are due at `time`. Each call moves a check."""
+
+    __slots__ = ("__weakref__", "_key", "_loop", "checks")
+
+    def __init__(self, loop: asyncio.AbstractEventLoop, time: float) -> None:
+        self.checks: dict[Liveness, Context] = {}
+        self._loop, self._key = loop, (loop, time)
+        loop.call_at(time, self._start_checks, context=Context())
+        _timers[self._key] = self
+
+    def _start_checks(self) -> None:
+        del _timers[self._key]
+        for liveness, context in self.checks.items():
+            self._loop.call_soon(liveness.run_check, self, context=context)
+
+
+# A timer is referenced by its loop until it is due, also if it has no check left.
+_timers = WeakValueDictionary[tuple[asyncio.AbstractEventLoop, float], _SharedTimer]()
 
 
 class Liveness:
@@ -33,7 +56,7 @@ class Liveness:
     def __init__(self, limits: Limits) -> None:
         self._limits = limits
         self._check: Callable[[], None] | None = None
-        self._timer: asyncio.TimerHandle | None = None
+        self._timer: _SharedTimer | None = None
         self._has_input = self.has_sent_last = self.is_idle = False
         # Since the last input: the time for which some was expected, and the checks for which none was.
         self.silent_seconds, self.idle_check_count = 0.0, 0
@@ -45,17 +68,25 @@ class Liveness:
 
     def stop(self) -> None:
         if self._timer:
-            self._timer.cancel()
+            del self._timer.checks[self]
         self._check = self._timer = None
 
+    def run_check(self, timer: _SharedTimer) -> None:
+        if timer is self._timer and self._check:
+            self._check()
+
     def schedule_check(self, *, is_idle: bool) -> None:
-        if self._timer:
-            self._timer.cancel()
         self.is_idle = is_idle
-        if self._check:
-            delay = self._limits.idle_ping_interval if is_idle else self._limits.ping_interval
-            loop, step = asyncio.get_running_loop(), self._limits.ping_interval / TIMER_STEPS_PER_INTERVAL
-            self._timer = loop.call_at(round((loop.time() + delay) / step) * step, self._check)
+        if self._check is None:
+            return
+        if self._timer:
+            del self._timer.checks[self]
+        delay = self._limits.idle_ping_interval if is_idle else self._limits.ping_interval
+        loop, step = asyncio.get_running_loop(), delay / TIMER_STEPS_PER_INTERVAL
+        # An idle check is rounded down, so the coarse step never delays it.
+        time = (loop.time() + delay + (0 if is_idle else step / 2)) // step * step
+        timer = self._timer = _timers.get((loop, time)) or _SharedTimer(loop, time)
+        timer.checks[self] = copy_context()
 
     def record_input(self) -> None:
         self._has_input, self.has_sent_last = True, False
