@@ -336,6 +336,10 @@ class ConnectionPool:
         self._reconnect_after_backoff(self.get_peer(endpoint))
         return True
 
+    def list_down_peers(self) -> list[Peer]:
+        """Return the peers for which `is_down` holds, without its reconnection."""
+        return [peer for peer in self._peers.values() if peer.is_down]
+
     def is_receiving_message(self, endpoint: EndpointLike) -> bool:
         """Return whether a part of a message has arrived from `endpoint`, which is not down."""
         peer = self._peers.get((endpoint.address, endpoint.public_key))

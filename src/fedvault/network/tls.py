@@ -30,6 +30,8 @@ RECORD_OVERHEAD_BYTES = 22
 # Bytes per socket call. A chunk stays in the L2 cache between the cipher and the kernel's copy.
 CHUNK_BYTES = 256 << 10
 _OUTPUT_BUFFER_BYTES = 3 * CHUNK_BYTES
+# Shorter input is copied into the session's own BIO, which is cheaper than a new BIO. That one never shrinks.
+MAX_COPIED_INPUT_BYTES = 1 << 10
 
 # RFC 8410: the fixed DER prefix of an Ed25519 private key in PKCS #8.
 _PRIVATE_KEY_PREFIX = bytes.fromhex("302e020100300506032b657004220420")
@@ -160,14 +162,14 @@ class TlsContext:
 class TlsSession:
     """One connection's TLS state. Every method raises FedvaultError on a TLS failure."""
 
-    __slots__ = ("_context", "_input_bio", "_output_bio", "_ssl")
+    __slots__ = ("_context", "_input_bio", "_is_input_writable", "_output_bio", "_ssl")
 
     def __init__(self, context: TlsContext) -> None:
         self._context = context
         self._ssl = _ffi.gc(_check(_lib.SSL_new(context.handle)), _lib.SSL_free)
         # The SSL object owns its BIOs, and frees an input BIO when it is replaced.
         self._output_bio = _check(_lib.BIO_new(_lib.BIO_s_mem()))
-        _lib.SSL_set_bio(self._ssl, _check(_lib.BIO_new(_lib.BIO_s_mem())), self._output_bio)
+        self._set_input_bio(_lib.BIO_new(_lib.BIO_s_mem()), is_writable=True)
         (_lib.SSL_set_accept_state if context.is_server else _lib.SSL_set_connect_state)(self._ssl)
 
     def set_routes(self, routes: Sequence[bytes]) -> None:
@@ -175,14 +177,23 @@ class TlsSession:
         names = _encode_names([*self._context.versions, *routes])
         _check(_lib.SSL_set_alpn_protos(self._ssl, names, len(names)) == 0)
 
+    def _set_input_bio(self, bio: Any, *, is_writable: bool) -> None:
+        self._input_bio, self._is_input_writable = _check(bio), is_writable
+        _lib.SSL_set_bio(self._ssl, bio, self._output_bio)
+
     def set_input(self, length: int) -> None:
-        """Use the first `length` bytes of the context's input buffer as ciphertext, without a copy.
+        """Use the first `length` bytes of the context's input buffer as ciphertext.
 
         The caller must consume all of it, or never read from this session again, before the buffer is reused.
         """
-        bio = self._input_bio = _check(_lib.BIO_new_mem_buf(self._context.input_pointer, length))
-        _lib.BIO_set_mem_eof_return(bio, -1)
-        _lib.SSL_set_bio(self._ssl, bio, self._output_bio)
+        pointer = self._context.input_pointer
+        if length > MAX_COPIED_INPUT_BYTES:
+            self._set_input_bio(_lib.BIO_new_mem_buf(pointer, length), is_writable=False)
+            _lib.BIO_set_mem_eof_return(self._input_bio, -1)
+            return
+        if not self._is_input_writable:
+            self._set_input_bio(_lib.BIO_new(_lib.BIO_s_mem()), is_writable=True)
+        _check(_lib.BIO_write(self._input_bio, pointer, length) == length)
 
     def count_unread_input(self) -> int:
         """Return the bytes of `set_input` that follow the last decrypted record, until a read lacks input."""

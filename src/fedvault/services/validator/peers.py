@@ -27,7 +27,8 @@ class Peers:
         self._endpoints = {item.public_key: item for item in endpoints if item.public_key != self._own_key}
 
     def get_disconnected_keys(self) -> list[bytes]:
-        return [key for key, endpoint in self._endpoints.items() if self._pool.is_down(endpoint)]
+        endpoints = (self._endpoints.get(peer.public_key) for peer in self._pool.list_down_peers())
+        return [item.public_key for item in endpoints if item and self._pool.is_down(item)]
 
     def reconnect_peer(self, key: bytes) -> None:
         """`key` has just sent a message, so skip the reconnection backoff, which would drop the reply."""
