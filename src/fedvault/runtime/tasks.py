@@ -94,8 +94,8 @@ async def wait_at_most(operation: Awaitable[object], timeout: float | None) -> N
         _check_not_system_timeout(error)
 
 
-async def sleep_until_tick(max_seconds: float) -> None:
-    """Pause a periodic step until the last tick within `max_seconds`.
+def compute_tick_delay(max_seconds: float) -> float:
+    """Return the seconds until the last tick within `max_seconds`.
 
     A wakeup costs more than an idle step, so all steps of a process share one (journal/2171). A tick is a
     loop time that is a multiple of the longest of TICK_SECONDS that fits. A shorter `max_seconds` is exact.
@@ -103,7 +103,12 @@ async def sleep_until_tick(max_seconds: float) -> None:
     if tick_seconds := max((seconds for seconds in TICK_SECONDS if seconds <= max_seconds), default=0):
         end_time = asyncio.get_running_loop().time() + max_seconds
         max_seconds -= (end_time + TIMER_JITTER_SECONDS) % tick_seconds - TIMER_JITTER_SECONDS
-    await asyncio.sleep(max_seconds)
+    return max_seconds
+
+
+async def sleep_until_tick(max_seconds: float) -> None:
+    """Pause a periodic step for `compute_tick_delay(max_seconds)`."""
+    await asyncio.sleep(compute_tick_delay(max_seconds))
 
 
 class ConditionWaiters:

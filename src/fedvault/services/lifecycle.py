@@ -20,7 +20,7 @@ from fedvault.network.server import Server
 from fedvault.network.shared_port import PortClaim
 from fedvault.remote.ledger_client import CONFIRMATION_SECONDS, LedgerClient
 from fedvault.runtime.locks import lock_directory
-from fedvault.runtime.tasks import ConditionWaiters, cancel_tasks
+from fedvault.runtime.tasks import ConditionWaiters, cancel_tasks, compute_tick_delay
 from fedvault.services.disk_check import DiskCheck
 from fedvault.services.gateways import DEFAULT_GATEWAY_MBIT, LedgerView, create_gateway, format_gateway_rank
 from fedvault.services.owner_marker import DirectoryOwner, check_marker, write_marker
@@ -148,11 +148,14 @@ class ServerIdentity:
         """Return when the entry changes, even to a key that the home lacks."""
         await self._waiters.wait_until(self.is_endpoint_changed, None)
 
-    async def wait_for_replacement(self, is_catching_up: Callable[[], bool] = lambda: False) -> None:
+    async def wait_for_replacement(
+        self, is_catching_up: Callable[[], bool] = lambda: False, *, is_notified: bool = False
+    ) -> None:
         """Return when a restart would select another key or address.
 
         An address is not adopted while `is_catching_up`, since a historic one may be unusable. A key cannot
         wait: the rest of the chain may depend on a validator's vote under that key (journal/57).
+        Unless the service `is_notified` by `notify_commit`, this polls the entry.
         """
         examined = self._endpoint
 
@@ -161,10 +164,8 @@ class ServerIdentity:
 
         while True:
             # A server without the current key sees no further commit, so it polls its key file.
-            if (
-                await self._waiters.wait_until(has_new_endpoint, KEY_POLL_SECONDS)
-                or not self.is_key_current()
-            ):
+            timeout = None if is_notified and self.is_key_current() else compute_tick_delay(KEY_POLL_SECONDS)
+            if await self._waiters.wait_until(has_new_endpoint, timeout) or not self.is_key_current():
                 examined = self._get_endpoint()
                 key, address = self._select_key_and_address(examined)
                 if (key.public_key, address) != (self.key.public_key, self.address):

@@ -16,7 +16,7 @@ from typing import Any
 
 from fedvault.errors import UnavailableError
 from fedvault.runtime.host_resources import count_usable_cores
-from fedvault.runtime.tasks import gather_all
+from fedvault.runtime.tasks import gather_all, sleep_until_tick
 from fedvault.services.worker_calls import (
     encode_cancellation,
     encode_message,
@@ -134,6 +134,8 @@ class Worker:
 
         A read may wait long for its holders, so a worker with calls in progress is also pinged.
         """
+        if not self._futures:
+            return
         previous_cpu_seconds = self._cpu_seconds
         is_runnable, self._cpu_seconds = read_process_activity(self.pid)
         if self._ping and not self._ping.done():
@@ -177,7 +179,7 @@ async def _watch_worker(worker: Worker) -> None:
         if worker.is_hung and not was_hung:
             logger.warning("the worker process with pid=%s has hung for %g s", worker.pid, HUNG_SECONDS)
         was_hung = worker.is_hung
-        await asyncio.sleep(WATCH_INTERVAL_SECONDS)
+        await sleep_until_tick(WATCH_INTERVAL_SECONDS)
     raise UnavailableError("a worker process has exited; the host may be out of memory")
 
 

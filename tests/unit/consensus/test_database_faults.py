@@ -123,7 +123,9 @@ def test_absent_key_is_searched_once_until_it_is_written(tmp_path):
 
 
 def test_absent_key_needs_no_query_after_a_restart(tmp_path):
-    append_rows(path := tmp_path / DATABASE_NAME, rows := {b"%d" % index: b"row" for index in range(99)}, b"1")
+    append_rows(
+        path := tmp_path / DATABASE_NAME, rows := {b"%d" % index: b"row" for index in range(99)}, b"1"
+    )
     with closing(LedgerDatabase(path)) as database:
         database.verify_history()
         assert {key: database.read_value(key) for key in rows} == rows

@@ -197,7 +197,9 @@ class Validator:
                 lambda: self._database_failure,
                 self._driver.run,
                 AccessLog(server, self._ledger.genesis.config, lambda: self._ledger.head.config).run,
-                partial(self.identity.wait_for_replacement, lambda: self._ledger.is_catching_up),
+                partial(
+                    self.identity.wait_for_replacement, lambda: self._ledger.is_catching_up, is_notified=True
+                ),
                 partial(
                     fetch_blocks_when_stalled,
                     self._replica,
