@@ -133,6 +133,17 @@ def test_absent_key_needs_no_query_after_a_restart(tmp_path):
             assert database.read_value(b"absent") is None
 
 
+def test_recent_row_is_read_without_its_range_and_an_older_one_is_not(tmp_path):
+    append_rows(path := tmp_path / DATABASE_NAME, {b"lost": b"1", b"older": b"2"}, b"1")
+    with closing(LedgerDatabase(path)) as database:
+        database.verify_history()
+        database.append([], {b"recent": b"3"}, [], b"2")
+        execute_sql(path, "DELETE FROM history WHERE key = CAST('lost' AS BLOB)")
+        assert database.read_value(b"recent") == b"3"
+        with pytest.raises(CorruptDatabaseError, match="missing or outdated"):
+            database.read_value(b"older")
+
+
 def test_key_that_was_damaged_before_the_start_is_not_taken_for_absent(tmp_path):
     append_rows(path := tmp_path / DATABASE_NAME, {b"key": b"value"}, b"1")
     execute_sql(path, "UPDATE history SET key = CAST('kez' AS BLOB)")

@@ -4,6 +4,7 @@ import sqlite3
 import struct
 import zlib
 from bisect import bisect_left
+from collections import OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
@@ -23,6 +24,8 @@ BLOCK_PAGE_SIZE = 64
 CHECKSUM_SIZE = 4
 READ_SIZE = 2**20
 MAX_EMPTY_RANGES = 256
+# A round writes about ten rows for each update, and its decision and model read them again.
+MAX_RECENT_ROWS = 8192
 
 _ACCESS_ERROR_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY)
 _MALFORMED_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
@@ -115,6 +118,8 @@ class LedgerDatabase:
         # Every key that `verify_history` has read or `append` has written. Most reads are of absent keys.
         # Rows are not cached, so every returned row is verified on disk (journal/2600).
         self._key_filter: KeyFilter | None = None
+        # By key, oldest first: the checksums of the rows that `append` has written last.
+        self._recent_checksums = OrderedDict[bytes, int]()
         # The (start, end) of the verified scans without a row, in which `append` has not written since.
         self._empty_ranges: set[tuple[bytes, bytes]] = set()
         create_empty_file(path)
@@ -234,12 +239,14 @@ class LedgerDatabase:
     def read_value(self, key: bytes) -> bytes | None:
         if self._is_known_absent(key):
             return None
-        rows = self._read_rows(f"{_ROW_QUERY} WHERE key = ?", key)
-        self._verify_range(key)
-        if rows:
-            return rows[0][1]
-        self._check_neighbors(key)
-        return None
+        rows = self._run_query(f"{_ROW_QUERY} WHERE key = ?", key)
+        value = self._verify_row(*rows[0]) if rows else None
+        # A row with the checksum of its latest write is current, whatever the rest of its range is.
+        if value is None or _get_checksum(rows[0][1]) != self._recent_checksums.get(key):
+            self._verify_range(key)
+        if value is None:
+            self._check_neighbors(key)
+        return value
 
     def _is_known_absent(self, key: bytes) -> bool:
         return self._key_filter is not None and not self._key_filter.may_contain(key)
@@ -360,5 +367,10 @@ class LedgerDatabase:
             for key, change in sum_changes.items():
                 self._range_sums.add_change(key, change)
                 self._key_filter.add_key(key)
+        for key, data in history_rows:
+            self._recent_checksums[key] = _get_checksum(data)
+            self._recent_checksums.move_to_end(key)
+        while len(self._recent_checksums) > MAX_RECENT_ROWS:
+            self._recent_checksums.popitem(last=False)
         if blocks:
             self._block_count = blocks[-1].header.height + 1
