@@ -1,5 +1,6 @@
 """The fingerprint of a payload that is read in ranges."""
 
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from fedvault.adapters.checkpoints import CHECKPOINT_FILE
@@ -20,13 +21,19 @@ from fedvault.formats.spec import (
 from fedvault.shards.fingerprints import combine_slice_hashes, hash_slice
 
 
-def read_fingerprint(payload: PayloadBytes, size: int | PayloadShape) -> bytes:
-    """Like `compute_fingerprint`, with one slice in memory at a time."""
+def read_fingerprint(
+    payload: PayloadBytes,
+    size: int | PayloadShape,
+    map_function: Callable[[Callable[[int], bytes], range], Iterable[bytes]] = map,
+) -> bytes:
+    """Like `compute_fingerprint`, with one slice in memory for each thread of `map_function`."""
     if isinstance(size, int):
         return hash_slice(iterate_parts(payload))
-    offsets = map(size.locate_slice, range(size.slice_count))
-    hashes = (hash_slice(payload[part.start : part.stop] for part in parts) for parts in offsets)
-    return combine_slice_hashes(size, hashes)
+
+    def read_hash(index: int) -> bytes:
+        return hash_slice(payload[part.start : part.stop] for part in size.locate_slice(index))
+
+    return combine_slice_hashes(size, map_function(read_hash, range(size.slice_count)))
 
 
 def read_model_fingerprint(payload: PayloadBytes, spec: AdapterSpec) -> bytes:

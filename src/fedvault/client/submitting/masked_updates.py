@@ -74,7 +74,7 @@ async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate
     elements = PayloadElements(layout, update.payload), PayloadElements(session.model_layout, parent)
     arguments = parameters, member, secret, *elements, update.fingerprint
     create = partial(UpdateMasker, *arguments, pair_words=pair_words)
-    return await session.kernel_threads.run_kernel(create, MAX_THREAD_COUNT if update.has_large_slices else 1)
+    return await session.kernel_threads.run_kernel(create, MAX_THREAD_COUNT)
 
 
 async def prepare_pair_masks(session: Session, head: Head) -> None:

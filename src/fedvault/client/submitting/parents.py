@@ -151,6 +151,22 @@ async def read_parent_payload(session: Session, round_state: RoundState, update:
     return update.parent_payloads[parent.fingerprint]
 
 
+def _are_equal(elements: "PayloadElements", parent: "PayloadElements") -> bool:
+    blocks = zip(elements.iterate_blocks(), parent.iterate_blocks(), strict=True)
+    return all((block == parent_block).all() for block, parent_block in blocks)
+
+
+async def _is_parent(session: Session, head: Head, update: NewUpdate) -> bool:
+    """A 16-bit update's float32 fingerprint takes a whole pass, and its first block usually differs."""
+    state, spec = head.state.round, session.definition.spec
+    if spec.dtype != "float32" and (head.state.masked_round or update.origin.parent_payload):
+        parent = view_elements(spec, await read_parent_payload(session, state, update), "float32")
+        if not await asyncio.to_thread(_are_equal, view_elements(spec, update.payload), parent):
+            return False
+    fingerprints = await asyncio.to_thread(convert_fingerprints, session.genesis, spec, update, "float32")
+    return state.parent is not None and state.parent.fingerprint in fingerprints
+
+
 async def check_trained(session: Session, head: Head, update: NewUpdate) -> None:
     """Raise InvalidInputError if `update` has the values of the open round's parent, or of its export."""
     from fedvault.adapters.exports import is_saved_parent
@@ -158,8 +174,7 @@ async def check_trained(session: Session, head: Head, update: NewUpdate) -> None
     parent, spec = head.state.round.parent, session.definition.spec
     assert parent is not None
     read_parent = partial(read_parent_payload, session, head.state.round, update)
-    fingerprints = await asyncio.to_thread(convert_fingerprints, session.genesis, spec, update, "float32")
-    if parent.fingerprint in fingerprints:
+    if await _is_parent(session, head, update):
         raise _create_untrained_error(spec, f"its parent, model {parent.round_number}")
     if not get_model_format(spec).is_payload_saved:
         if await asyncio.to_thread(is_saved_parent, spec, update.payload, await read_parent()):

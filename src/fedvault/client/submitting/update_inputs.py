@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -14,10 +15,16 @@ from fedvault.client.session import Session
 from fedvault.client.submitting.kernel_threads import MAX_THREAD_COUNT
 from fedvault.client.submitting.updates import list_version_1_fingerprints
 from fedvault.errors import InvalidInputError
+from fedvault.formats.blobs import PayloadShape
 from fedvault.home.outbox import stage_payload
 from fedvault.runtime import spools
 from fedvault.runtime.arguments import Adapter
 from fedvault.shards.fingerprints import hash_slice
+
+
+def _hash_payload(session: Session, payload: PayloadBytes, size: int | PayloadShape) -> bytes:
+    map_items = partial(session.kernel_threads.map_items, thread_count=MAX_THREAD_COUNT)
+    return read_fingerprint(payload, size, map_items)
 
 
 def read_parent(
@@ -30,7 +37,7 @@ def read_parent(
         return (), None
     if isinstance(parent, Model):
         fingerprint, payload = bytes.fromhex(parent.fingerprint), spools.open_spool(parent.payload)
-        is_unchanged = read_fingerprint(payload, parent.blob_size or definition.model_shape) == fingerprint
+        is_unchanged = _hash_payload(session, payload, parent.blob_size or definition.model_shape) == fingerprint
         return (fingerprint,), payload if is_unchanged else None
     if (saved_fingerprint := read_saved_fingerprint(parent, definition.spec)) is None:
         return _read_parent_values(session, parent)
@@ -48,7 +55,7 @@ def _read_parent_values(session: Session, parent: Adapter) -> tuple[tuple[bytes,
     if len(reader) <= spools.MAX_MEMORY_BYTES:
         payload = reader.read_payload(session.buffers.allocate(len(reader)))
     earlier = list_version_1_fingerprints(session.genesis, payload)
-    return (read_fingerprint(payload, reader.shape), *earlier), payload
+    return (_hash_payload(session, payload, reader.shape), *earlier), payload
 
 
 @contextmanager
