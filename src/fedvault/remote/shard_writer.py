@@ -30,13 +30,16 @@ from fedvault.runtime.tasks import (
 )
 from fedvault.shards.errors import describe_blob
 from fedvault.shards.geometry import Geometry
-from fedvault.transfers.scheduler import Job, Source
+from fedvault.transfers.link_limit import TrafficClass
+from fedvault.transfers.scheduler import MIN_BUSY_FRACTION, UPDATE_SECONDS, Job, Source
 
 # Avoiding the aggregators' hosts may put this much more data on the other nodes.
 MAX_ADDED_SHARE = 0.15
 NEAREST_FIRST_COUNT = 4
 # A hedge must not win by distance alone, or the distant regions would get no shards (journal/650).
 SLOW_START_ROUND_TRIPS = 8
+# The last shards start when the others have this long left, which covers their slow start (journal/2581).
+LAST_SHARDS_LEAD_SECONDS = 0.4
 # With this many silent nodes and no receipt, the whole region is probed.
 MIN_SILENT_NODES = 2
 # All renewals of an upload's receipts together may take this long.
@@ -307,6 +310,23 @@ class Upload:
                 return [Source(shard_index, config.nodes[node_id].endpoint, route=node_id)]
         return []
 
+    def _admit_shard(self, job: Job, source: Source) -> float:
+        """Hold the last shards back while the first ones fill the link, since readers need only those.
+
+        The first ones include a spare for the sender's own node, whose link the upload fills.
+        """
+        limit, first_count = self.transfers.limit, self.blob.header.code.data_shards + 1
+        remaining_bytes = sum(
+            job.link_bytes - transfer.delivered_bytes
+            for other, transfer in job.running.items()
+            if other.part < first_count <= source.part and not transfer.is_late
+        )
+        is_link_full = limit.sustained_rate >= MIN_BUSY_FRACTION * limit.peak_byte_rate
+        lead_bytes = max(
+            LAST_SHARDS_LEAD_SECONDS * limit.peak_byte_rate, limit.get_min_bytes(TrafficClass.OWN)
+        )
+        return UPDATE_SECONDS if is_link_full and remaining_bytes > lead_bytes else 0.0
+
     def _probe_silent_regions(self, config: Config, node_ids: Iterable[int]) -> None:
         """`node_ids` were asked, and sent no error.
 
@@ -393,6 +413,7 @@ class Upload:
             slack_round_trips=SLOW_START_ROUND_TRIPS,
             is_withdrawn=lambda source: early_readers.get(_get_node_id(source), False),
         )
+        job.admit = partial(self._admit_shard, job)
         await wait_for_first(
             self.transfers.run_job(job, partial(self._store_shard, config), record_error),
             self._check_refusals(has_refusal),

@@ -85,6 +85,25 @@ def test_few_shards_are_sent_at_a_time_the_nearest_four_and_then_the_most_distan
     assert max(Counter(start_times.values()).values()) == 3
 
 
+def test_shards_that_readers_need_end_first_and_the_link_stays_full():
+    """The transfers share a link of 50 MB/s, whose queue the sender cannot measure."""
+    uploader, sent_bytes, running, end_times = Uploader(), Counter(), set(), []
+    uploader.transfers.pool.get_peer = lambda peer: SimpleNamespace(sent_body_bytes=sent_bytes[peer])
+
+    async def transfer(node_id):
+        running.add(peer := uploader.config.nodes[node_id].endpoint)
+        while sent_bytes[peer] < 6 * 10**6:
+            await asyncio.sleep(0.01)
+            sent_bytes[peer] += 500_000 // len(running)
+        running.remove(peer)
+        end_times.append(read_loop_time())
+
+    start_times, _ = run_in_virtual_time(uploader.upload_blob(transfer, length=60 * 10**6))
+    seconds = [time - min(start_times.values()) for time in end_times]
+    # The link needs 1.32 s for 11 shards, and 1.68 s for all.
+    assert seconds[10] < 1.5 and seconds[13] < 1.75, seconds
+
+
 @pytest.mark.parametrize("suspect_count", [0, 1])
 def test_aggregators_ask_each_holder_for_the_same_shard(suspect_count):
     """Otherwise a holder pulls one shard for each aggregator. Their measurements of the nodes differ."""

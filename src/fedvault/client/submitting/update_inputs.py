@@ -37,7 +37,9 @@ def read_parent(
         return (), None
     if isinstance(parent, Model):
         fingerprint, payload = bytes.fromhex(parent.fingerprint), spools.open_spool(parent.payload)
-        is_unchanged = _hash_payload(session, payload, parent.blob_size or definition.model_shape) == fingerprint
+        is_unchanged = (
+            _hash_payload(session, payload, parent.blob_size or definition.model_shape) == fingerprint
+        )
         return (fingerprint,), payload if is_unchanged else None
     if (saved_fingerprint := read_saved_fingerprint(parent, definition.spec)) is None:
         return _read_parent_values(session, parent)
