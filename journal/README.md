@@ -107,6 +107,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2542 Reads during a forwarded upload](2542-reads-during-an-upload.md) | Trainers start at different stripes, and aggregators read open uploads. Shards at their readers would save 4%. | Holds |
 | [2580 Forwarders and holders of a slow upload](2580-forwarders-and-holders-of-a-slow-upload.md) | Each gateway's own nodes forward, and a failed holder is replaced during the upload. | Holds |
 | [2581 The first shards end first](2581-the-first-shards-end-first.md) | An upload is bound by its link. The last three shards wait, so readers get theirs earlier. | Holds |
+| [2620 Trainers check their parent](2620-trainers-check-their-parent.md) | A trainer recomputes a masked model that is disputed or has moved too far, and submits nothing on a wrong one. | Holds |
 
 ## Ledger
 

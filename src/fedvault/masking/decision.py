@@ -32,6 +32,20 @@ def derive_baseline(decision: Manifest, min_updates: int) -> RoundNorms | None:
     return RoundNorms(tuple(norms), decision.norms.growth)
 
 
+def estimate_max_change(parameters: MaskParameters) -> float | None:
+    """Return the weighted mean of the largest clipped norms that the decision of the round's parent admits.
+
+    That bounds the parent's change, unless the weights have changed or some of those updates were excluded.
+    """
+    parent_norms = parameters.masked_round.parent_norms
+    norms, weights = dict(parent_norms.norms if parent_norms else ()), parameters.weights
+    bounds = compute_median_bounds(norms, parameters.sizes)
+    if not (names := [name for name in norms if name in weights]):
+        return None
+    total = sum(weights[name] * min(norms[name], EXCLUSION_RATIO * bounds[name]) for name in names)
+    return total / sum(weights[name] for name in names)
+
+
 def decide_masked_round(
     round_state: RoundState,
     round_config: Config,

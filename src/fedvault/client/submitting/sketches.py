@@ -22,15 +22,18 @@ OUTLIER_BITS = 3
 MIN_INLIER_SHARE, MAX_INLIER_SHARE = 0.01, 0.25
 
 
-def compute_sketch(elements: "ElementReader", *, uses_blas: bool = False) -> bytes:
-    """BLAS is three times as fast, but OpenBLAS exits the process if it cannot allocate its buffer."""
+def compute_sketch(elements: "ElementReader", *, uses_blas: bool = False, key: bytes = b"") -> bytes:
+    """BLAS is three times as fast, but OpenBLAS exits the process if it cannot allocate its buffer.
+
+    Whoever knows `key` can find distant elements with an equal sketch.
+    """
     sums, step = np.zeros((SUM_COUNT, ROW_ELEMENTS), "<f8"), BLOCK_ROWS * ROW_ELEMENTS
     # einsum is several times faster if its sums run along the last axis of both operands.
     columns = np.empty((ROW_ELEMENTS, BLOCK_ROWS))
     for start in range(0, len(elements), step):
         if len(values := elements[start : start + step]) < step:
             values = np.concatenate([values, np.zeros(step - len(values), values.dtype)])
-        stream = blake3(start.to_bytes(8)).digest(SUM_COUNT * BLOCK_ROWS // 8)
+        stream = blake3(key + start.to_bytes(8)).digest(SUM_COUNT * BLOCK_ROWS // 8)
         signs = 2.0 * np.unpackbits(np.frombuffer(stream, np.uint8)).reshape(SUM_COUNT, BLOCK_ROWS) - 1
         with np.errstate(all="ignore"):
             if uses_blas:

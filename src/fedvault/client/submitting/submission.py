@@ -19,6 +19,7 @@ from fedvault.client.session import Session
 from fedvault.client.submitting.encoded_updates import encode_update
 from fedvault.client.submitting.masked_updates import PinnedRound
 from fedvault.client.submitting.near_copies import NearCopyCheck
+from fedvault.client.submitting.parent_checks import check_parent
 from fedvault.client.submitting.parents import (
     check_change_count,
     check_named_parents,
@@ -292,6 +293,12 @@ class Submission:
         assert self._near_copies is not None
         await gather_all([_write_to_home(self._outbox.sync), self._near_copies.record_durably()])
 
+    async def confirm_parent(self, signed: SignedUpdate) -> None:
+        """A masked upload discloses nothing, so only its reservation waits for this."""
+        await signed.confirm_round()
+        if (pinned := PinnedRound.from_head(self.head)).masked_round:
+            await check_parent(self.session, pinned, self.update)
+
     async def _reserve_at_validators(self, signed: SignedUpdate, *, is_dry_run: bool) -> None:
         if not await reserve_at_validators(self.ledger, signed.authorization, is_dry_run=is_dry_run):
             raise RefusedError(
@@ -350,7 +357,7 @@ class Submission:
         is_reserving = asyncio.Event()
         async with start_tasks(
             self.reserve_round(signed, is_dry_run=True),
-            signed.confirm_round(),
+            self.confirm_parent(signed),
             signed.collect_approvals(),
             run_in_background(self.sync_home),
         ) as tasks:

@@ -37,6 +37,9 @@ class _UncheckedSubmission(Submission):
     async def sync_home(self) -> None:
         return None
 
+    async def confirm_parent(self, signed: SignedUpdate) -> None:
+        await signed.confirm_round()
+
     async def reserve_round(self, signed: SignedUpdate, *, is_dry_run: bool) -> None:
         return None
 

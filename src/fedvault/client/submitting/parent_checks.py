@@ -1,0 +1,119 @@
+"""Keeps a masked update off a parent that a lying committee has chosen (journal/2620).
+
+On a chosen parent, only one site's records may cause a change, and the next sum is then that site's update.
+The trainer recomputes each suspected model, so a false suspicion costs only time.
+"""
+
+import asyncio
+import logging
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from fedvault.client.queries.audit_results import list_audits
+from fedvault.client.queries.ledger_reads import get_round_state
+from fedvault.client.session import Session
+from fedvault.client.submitting.masked_updates import PinnedRound
+from fedvault.client.submitting.parents import read_parent_payload, view_elements
+from fedvault.client.submitting.updates import NewUpdate
+from fedvault.errors import FedvaultError, RefusedError
+from fedvault.home.model_checks import ModelCheckFile, ModelChecks
+from fedvault.ledger.heads import Head
+from fedvault.ledger.training.audits import list_model_disputes
+from fedvault.ledger.training.retractions import list_ancestor_rounds
+from fedvault.runtime.tasks import run_without_stage, set_stage
+
+if TYPE_CHECKING:
+    from fedvault.adapters.payload import PayloadBytes
+
+# A model is suspected if its change exceeds the largest correct one by this factor, which covers the error of
+# the sketches.
+MAX_CHANGE_RATIO = 1.5
+
+logger = logging.getLogger(__name__)
+
+
+async def _list_disputed_rounds(session: Session, head: Head, parent_round: int) -> set[int]:
+    """A model inherits the choice of any of its ancestors."""
+    ledger, rounds = session.ledger, set[int]()
+    ancestors = list_ancestor_rounds(head.state.rollbacks, parent_round)
+    for dispute in list_model_disputes(head.state, ledger.get_round_id(parent_round)):
+        audits = await list_audits(
+            ledger, head, ledger.task, range(dispute.first_round, dispute.last_round + 1)
+        )
+        rounds |= {
+            item.round_number
+            for item in audits
+            if (item.auditor, item.result) == (dispute.auditor, "disputed")
+        }
+    return {number for number in rounds if any(number in item for item in ancestors)}
+
+
+def _compute_sketch(session: Session, payload: "PayloadBytes", key: bytes) -> bytes:
+    from fedvault.client.submitting.sketches import compute_sketch
+    from fedvault.runtime.blas import limit_blas_threads
+
+    with limit_blas_threads():
+        elements = view_elements(session.definition.spec, payload, "float32")
+        return compute_sketch(elements, uses_blas=True, key=key)
+
+
+async def _fetch_parent_sketch(session: Session, head: Head, round_number: int, key: bytes) -> bytes | None:
+    """For a round that the home has missed. Its parent may be lost, or date from before the member joined."""
+    from fedvault.client.submitting.model_replays import read_earlier_model
+
+    parent = (await get_round_state(session.ledger, head, round_number)).parent
+    assert parent is not None
+    try:
+        payload = await read_earlier_model(session, parent.round_number, retries=False)
+    except FedvaultError as error:
+        logger.warning("cannot measure the change of model %d: %s", round_number, error)
+        return None
+    return await asyncio.to_thread(_compute_sketch, session, payload, key)
+
+
+async def _replay_model(session: Session, head: Head, round_number: int, checks: ModelChecks) -> ModelChecks:
+    """Raise RefusedError if the round has a wrong masked model. Return `checks` with that model."""
+    from fedvault.client.submitting.model_replays import find_model_fault
+
+    model = (await get_round_state(session.ledger, head, round_number + 1)).parent
+    if model is None or model.round_number != round_number or model.fingerprint in checks.replayed_models:
+        return checks
+    set_stage(f"recomputing model {round_number}, which may be wrong", "unavailable")
+    try:
+        fault = await find_model_fault(session, head, model)
+    except RefusedError as error:
+        fault = f"it may be wrong, and cannot be recomputed: {error}"
+    if fault:
+        raise RefusedError(
+            f"no masked update is submitted on model {round_number} or a descendant, because {fault}. A sum "
+            "on such a parent can reveal one member's update; propose a --rollback to an earlier model",
+            "conflict",
+        )
+    return replace(checks, replayed_models=(*checks.replayed_models, model.fingerprint))
+
+
+async def check_parent(session: Session, pinned: PinnedRound, update: NewUpdate) -> None:
+    """Raise RefusedError if the parent of the masked round is wrong. A read barrier has preceded the call."""
+    from fedvault.client.submitting.sketches import estimate_distance
+    from fedvault.masking.decision import estimate_max_change
+
+    assert pinned.state.parent is not None
+    head, parent_round = session.ledger.head, pinned.state.parent.round_number
+    checks = (file := ModelCheckFile(session.home, session.ledger.task)).load_checks()
+    payload, key = await read_parent_payload(session, pinned.state, update), checks.sketch_key
+    sketches = {
+        pinned.state.number: (sketch := await asyncio.to_thread(_compute_sketch, session, payload, key))
+    }
+    suspected_rounds = await _list_disputed_rounds(session, head, parent_round)
+    if (max_change := estimate_max_change(pinned.get_mask_parameters(session))) is not None:
+        previous = dict(checks.parent_sketches).get(parent_round)
+        if previous := previous or await run_without_stage(
+            _fetch_parent_sketch(session, head, parent_round, key)
+        ):
+            sketches[parent_round] = previous
+            if not estimate_distance(sketch, previous) <= MAX_CHANGE_RATIO * max_change:
+                suspected_rounds.add(parent_round)
+    for round_number in sorted(suspected_rounds):
+        file.save_checks(checks := await _replay_model(session, head, round_number, checks))
+    await asyncio.to_thread(file.save_checks, replace(checks, parent_sketches=tuple(sketches.items())))
