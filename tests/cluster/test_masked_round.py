@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pytest
 
+from fedvault.adapters.payload import get_dtype
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.formats.round_records import MaskedModelRecord
 from tests.cluster.governance_support import complete_key_rotation, execute_proposal
@@ -101,6 +102,14 @@ def test_task_with_16_bit_updates_is_masked(create_cluster, tmp_path, dtype):
     for _ in range(2):
         current = MaskedRound(cluster)
         current.submit_updates()
+        for member in cluster.members:
+            submitted = flatten_tensors(current.updates[member])
+            current.updates[member] = cluster.get_client(member).open_update(current.number).tensors
+            noise = np.abs(flatten_tensors(current.updates[member]) - submitted)
+            half_units = np.spacing(np.abs(submitted).astype(get_dtype(dtype))).astype(np.float64) / 2
+            assert (
+                np.all(noise <= half_units + current.parameters.step) and np.median(noise / half_units) > 0.1
+            )
         assert next(iter(current.check_model().tensors.values())).dtype == np.float32
 
 

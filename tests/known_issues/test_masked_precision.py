@@ -1,6 +1,4 @@
-"""Where a masked sum has too little precision, and where it has too much."""
-
-from itertools import product
+"""Where a masked sum has too little precision."""
 
 import numpy as np
 
@@ -29,18 +27,3 @@ def test_small_running_variance_survives_beside_a_changed_weight():
     apply_delta(parent, delta, model := np.empty_like(parent), 16)
     if (ratio := model[1] / expected[1]) > 1.1:
         raise KnownIssueError(f"the variance is {ratio:.1f} times the mean of the updates")
-
-
-@known_issue
-def test_model_does_not_separate_two_bfloat16_updates():
-    """The third input is that of the reader. Each value changes by at most 3 units of bfloat16."""
-    weights, unit, generator = [1000, 1213, 1571], 2.0**-13, np.random.default_rng(0)
-    round_ = MaskedArithmetic(*create_config(weights, (2**14,)))
-    changes = generator.integers(-3, 4, (3, len(round_.parent)))
-    updates = dict(zip(round_.names, (round_.parent + unit * changes).astype(np.float32), strict=True))
-    model = round_.compute_model({name: round_.mask_update(name, item) for name, item in updates.items()})
-    total = (model - round_.parent.astype(np.float64)) / unit * sum(weights) - weights[0] * changes[0]
-    candidates = np.array(list(product(range(-3, 4), repeat=2)))
-    estimates = candidates[np.abs(total[:, None] - candidates @ weights[1:]).argmin(axis=1)]
-    if (share := np.mean(changes[1:] == estimates.T)) > 0.5:
-        raise KnownIssueError(f"{share:.0%} of the other updates' values follow from the model")

@@ -38,6 +38,10 @@ def derive_salt(
     return _derive_secret(Tag.SEED_SALT, secret, (context, adapter_fingerprint, norm, clip_factor))
 
 
+def derive_dither_key(secret: bytes, context: bytes, adapter_fingerprint: bytes) -> bytes:
+    return _derive_secret(Tag.DITHER, secret, (context, adapter_fingerprint))
+
+
 def derive_seeds(parameters: MaskParameters, member: str, secret: bytes, salt: bytes) -> bytes:
     """Return the SeedList of `member`; raise InvalidInputError unless the round pins the key of `secret`."""
     private_key, seeds = X25519PrivateKey.from_private_bytes(secret), []

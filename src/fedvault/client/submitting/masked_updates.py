@@ -61,6 +61,8 @@ async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate
     """Equal arguments give equal bytes, also in another process, so a retry is never a conflict."""
     from fedvault.adapters.payload import PayloadLayout
     from fedvault.adapters.payload_elements import PayloadElements
+    from fedvault.masking.dither import dither_update
+    from fedvault.masking.seeds import derive_dither_key
     from fedvault.masking.sender import UpdateMasker
 
     parent, member = await read_parent_payload(session, pinned.state, update), session.home.name
@@ -71,8 +73,12 @@ async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate
     secret = find_decryption_secret(session.home, parameters.public_keys[member], "that the round pins")
     masks = session.take_pair_masks()
     pair_words = masks.get_ready_words() if masks and masks.context == parameters.context else None
-    elements = PayloadElements(layout, update.payload), PayloadElements(session.model_layout, parent)
-    arguments = parameters, member, secret, *elements, update.fingerprint
+    parent_elements = PayloadElements(session.model_layout, parent)
+    key = derive_dither_key(secret, parameters.context, update.fingerprint)
+    elements = await asyncio.to_thread(
+        dither_update, PayloadElements(layout, update.payload), parent_elements, key
+    )
+    arguments = parameters, member, secret, elements, parent_elements, update.fingerprint
     create = partial(UpdateMasker, *arguments, pair_words=pair_words)
     return await session.kernel_threads.run_kernel(create, MAX_THREAD_COUNT)
 

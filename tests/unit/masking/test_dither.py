@@ -1,0 +1,84 @@
+"""The exact sum of a few updates on a known grid does not separate them."""
+
+from itertools import product
+
+import numpy as np
+import pytest
+
+from fedvault.adapters.payload import get_dtype
+from fedvault.masking.dither import dither_update
+
+COUNT = 2**13
+
+
+def round_values(values, dtype):
+    return values.astype(np.float32).astype(get_dtype(dtype)).astype(np.float32)
+
+
+def create_values(seed, deviation):
+    return np.random.default_rng(seed).normal(0, deviation, COUNT).astype(np.float32)
+
+
+def read_dithered(update, parent, seed=0):
+    return dither_update(update, parent, bytes([seed]) * 32)[0:COUNT]
+
+
+def measure_recovered_shares(parent, changes, unit, weights):
+    """Return the share of `changes` that the nearest point of the grid has, without and with the noise."""
+    updates = (parent + unit * changes).astype(np.float32)
+    candidates = np.array(list(product(np.unique(changes), repeat=len(weights))))
+    shares = []
+    for rows in (updates, [read_dithered(row, parent, seed) for seed, row in enumerate(updates)]):
+        total = weights @ (np.array(rows, np.float64) - parent) / unit
+        estimates = candidates[np.abs(total[:, None] - candidates @ weights).argmin(axis=1)]
+        shares.append(np.mean(changes == estimates.T))
+    return shares
+
+
+@pytest.mark.parametrize(("dtype", "unit"), [("bfloat16", 2.0**-13), ("float16", 2.0**-16)])
+def test_sum_does_not_separate_two_16_bit_updates(dtype, unit):
+    """With equal weights, a guess from the sum is right for 27% of the values."""
+    generator = np.random.default_rng(0)
+    parent = round_values(generator.uniform(0.017, 0.03, COUNT), dtype)
+    changes = generator.integers(-3, 4, (2, COUNT))
+    plain, dithered = measure_recovered_shares(parent, changes, unit, np.array([1213, 1571]))
+    assert plain == 1 and dithered < 0.35
+
+
+def test_sum_does_not_separate_nine_first_steps_of_adam():
+    """With equal weights, a guess from the sum is right for 64% of the signs."""
+    generator = np.random.default_rng(0)
+    changes, weights = generator.choice([-1, 1], (9, COUNT)), generator.integers(4000, 12000, 9)
+    plain, dithered = measure_recovered_shares(create_values(1, 0.02), changes, 1e-3, weights)
+    assert plain > 0.95 and dithered < 0.64
+
+
+@pytest.mark.parametrize("dtype", ["bfloat16", "float16"])
+def test_16_bit_value_moves_by_half_a_unit_at_most_and_a_frozen_one_not_at_all(dtype):
+    parent, changes = create_values(0, 0.02), create_values(1, 1e-3)
+    changes[: COUNT // 2] = 0
+    update = round_values(parent + changes, dtype)
+    dithered = read_dithered(update.astype(get_dtype(dtype)), parent)
+    assert np.array_equal(dithered, read_dithered(update, parent))
+    assert np.array_equal(dithered[: COUNT // 2], update[: COUNT // 2])
+    units = np.abs(np.spacing(np.abs(update).astype(get_dtype(dtype))).astype(np.float32))
+    assert 0.49 < np.max(np.abs(dithered - update) / units) <= 0.5
+
+
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
+def test_float32_training_has_no_noise(dtype):
+    """Half of the values are frozen, in `dtype`."""
+    parent = round_values(create_values(0, 0.02), dtype)
+    for changes in (create_values(1, 1e-3), np.full(COUNT, 1e-3, np.float32)):
+        changes[: COUNT // 2] = 0
+        assert np.array_equal(read_dithered(parent + changes, parent), parent + changes)
+
+
+def test_noise_depends_only_on_the_key_and_the_index():
+    parent = create_values(0, 0.02)
+    update = round_values(parent + create_values(1, 1e-3), "bfloat16")
+    elements = dither_update(update, parent, bytes(32))
+    assert np.array_equal(
+        np.concatenate([elements[0:1001], elements[1001:COUNT]]), read_dithered(update, parent)
+    )
+    assert np.mean(read_dithered(update, parent, 1) != read_dithered(update, parent)) > 0.8
