@@ -108,6 +108,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2580 Forwarders and holders of a slow upload](2580-forwarders-and-holders-of-a-slow-upload.md) | Each gateway's own nodes forward, and a failed holder is replaced during the upload. | Holds |
 | [2581 The first shards end first](2581-the-first-shards-end-first.md) | An upload is bound by its link. The last three shards wait, so readers get theirs earlier. | Holds |
 | [2620 Trainers check their parent](2620-trainers-check-their-parent.md) | A trainer recomputes a masked model that is disputed or has moved too far, and submits nothing on a wrong one. | Holds |
+| [2621 Dither](2621-dither.md) | A sender adds noise to 16-bit values and to Adam's first step, so that no sum separates them. | Holds |
+| [2622 Concentrated changes](2622-concentrated-changes.md) | A client refuses a change whose 256 largest values leave under a quarter of its norm. | Holds |
+| [2623 Near copies that passed](2623-near-copies-that-passed.md) | Comparisons ignore momentum, cover exports and restored homes, and integrations randomize a repeated direction. | Holds |
+| [2624 Unequal weights](2624-unequal-weights.md) | An absent trainer's bound leaves the others a fine step. Round 1 stays coarse. | Holds |
 
 ## Ledger
 

@@ -420,6 +420,13 @@ def test_shards_are_stored_before_the_projection_and_certified_only_with_it(clus
     assert len(cluster.run_round(cluster.members[1:]).manifest.inputs) == len(cluster.members)
 
 
+def split_values(parent, values):
+    """Return the inverse of `flatten_tensors`, with the shapes of `parent`."""
+    names = sorted(parent.tensors)
+    parts = np.split(values.astype(np.float32), np.cumsum([parent.tensors[name].size for name in names]))
+    return {name: part.reshape(parent.tensors[name].shape) for name, part in zip(names, parts, strict=False)}
+
+
 def test_update_with_so_few_changes_that_an_inspector_could_solve_it_is_refused(cluster):
     client = cluster.get_client(MEMBER)
     parent = client.get_model()
@@ -427,13 +434,24 @@ def test_update_with_so_few_changes_that_an_inspector_could_solve_it_is_refused(
     def submit_changes(count):
         values = flatten_tensors(parent.tensors)
         values[-count:] += np.random.default_rng(count).uniform(1e-3, 2e-3, count)
-        names = sorted(parent.tensors)
-        parts = np.split(values.astype(np.float32), np.cumsum([parent.tensors[name].size for name in names]))
-        tensors = {
-            name: part.reshape(parent.tensors[name].shape) for name, part in zip(names, parts, strict=False)
-        }
-        return client.submit_update(tensors, parent=parent, timeout=TIMEOUT)
+        return client.submit_update(split_values(parent, values), parent=parent, timeout=TIMEOUT)
 
     with pytest.raises(InvalidInputError, match="changes 1023 values of its parent"):
         submit_changes(1023)
     assert submit_changes(1024).round_number == 1
+
+
+def test_update_whose_change_is_nearly_all_in_a_few_values_is_refused(cluster):
+    """Weight decay changes all of the other values."""
+    client = cluster.get_client(MEMBER)
+    parent = client.get_model()
+
+    def submit_changes(count):
+        values = flatten_tensors(parent.tensors) * (1 - 1e-5)
+        values[-count:] += np.random.default_rng(count).normal(0, 1e-3, count)
+        return client.submit_update(split_values(parent, values), parent=parent, timeout=TIMEOUT)
+
+    for count in (1, 200, 400):
+        with pytest.raises(InvalidInputError, match="of its change's norm outside its 256 largest values"):
+            submit_changes(count)
+    assert submit_changes(600).round_number == 1

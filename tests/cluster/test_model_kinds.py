@@ -28,7 +28,7 @@ def train_state(parent, seed):
     return state
 
 
-def assert_mean(model, updates):
+def assert_mean(model, updates, privacy):
     assert {name: item.dtype for name, item in model.items()} == {
         name: item.dtype for name, item in STATE.items()
     }
@@ -41,9 +41,11 @@ def assert_mean(model, updates):
             tolerance = 2**-8 if values.itemsize == 2 else 1e-4
             # A masked model's delta has 15 bits of the largest change in its row, here 200 / 1024.
             absolute_tolerance = 2e-5 * (64 if name.endswith("running_mean") else 1)
-            np.testing.assert_allclose(
-                values.astype(np.float64), expected, tolerance, absolute_tolerance, err_msg=name
-            )
+            # A masked sender dithers each 16-bit value by up to half a unit.
+            units = np.mean([np.spacing(np.abs(update[name])).astype(np.float64) for update in updates], 0)
+            noise = units / 2 * (values.itemsize == 2 and privacy == "masked")
+            errors = np.abs(values.astype(np.float64) - expected)
+            assert np.all(errors <= tolerance * np.abs(expected) + absolute_tolerance + noise), name
 
 
 @pytest.mark.parametrize("privacy", ["masked", "plaintext"])
@@ -63,10 +65,10 @@ def test_sharded_checkpoint_is_averaged_and_audited(create_cluster, tmp_path, pr
             cluster.run_cli("submit", directory, *origin, home=member)
         manifest = cluster.run_cli("model", "get", "--round", number, "--wait", "--output", output)
         assert [item["clip_factor"] for item in manifest["inputs"]] == [1] * 4
-        assert_mean(load_state(output / "model.safetensors"), updates)
+        assert_mean(load_state(output / "model.safetensors"), updates, privacy)
     if privacy == "masked":
         cluster.run_cli("update", "open", "--round", 2, "--output", tmp_path / "own", home="member-01")
-        assert_mean(load_state(tmp_path / "own"), updates[1:2])
+        assert_mean(load_state(tmp_path / "own"), updates[1:2], privacy)
     else:
         tensors = cluster.get_client().get_update(2, "member-01").tensors
         assert np.array_equal(tensors["norm.running_var"], updates[1]["norm.running_var"])
@@ -169,10 +171,10 @@ def test_delta_of_8_bits_is_refused_for_running_statistics(create_cluster, tmp_p
 
 def test_buffer_with_data_statistics_does_not_make_new_training_a_near_copy(create_cluster, tmp_path):
     """Each site's buffer has the same values in every round, and 99.9% of the change's norm."""
-    state = {"feature_mean": np.zeros(64, np.float32), "weight": np.zeros((80, 80), np.float32)}
+    state = {"feature_mean": np.zeros(768, np.float32), "weight": np.zeros((80, 80), np.float32)}
     save_file(state, path := tmp_path / "model-0.safetensors")
     cluster = create_cluster(model=path, aggregation={"privacy": "masked"})
-    site_means = np.random.default_rng(0).normal(0, 10, (4, 64)).astype(np.float32)
+    site_means = np.random.default_rng(0).normal(0, 3, (4, 768)).astype(np.float32)
 
     def train_site(parent, index, seed):
         change = np.random.default_rng([index, seed]).normal(0, 0.02, (80, 80)).astype(np.float32)

@@ -171,7 +171,7 @@ def test_power_loss_after_the_signature_loses_no_record_of_the_update(tmp_path, 
         ):
             client.submit_update(update, parent=parent, timeout=TIMEOUT)
         volume.restore_power()
-        assert read_records() == expected and len(expected) == 5
+        assert read_records() == expected and len(expected) == (6 if privacy == "masked" else 5)
         with Client(home) as client:
             certificate = client.finish_update(parent, timeout=TIMEOUT)
         assert get_certified_adapter(cluster, certificate) == compute_fingerprint(
@@ -303,7 +303,7 @@ def test_sketch_of_release_0_3_still_refuses_a_near_copy(cluster):
 
 def test_recent_sketches_keep_the_latest_ones_in_a_bounded_file(create_cluster):
     directory = create_cluster(start=False).get_home(MEMBER)
-    log, count = SketchLog(Home(directory), None), 2 * MIN_RECENT_COUNT + 3
+    log, count = SketchLog(Home(directory), "recent"), 2 * MIN_RECENT_COUNT + 3
     for number in range(count):
         log.add_entry(SketchEntry(number, bytes(32), b""), None)
     entries = log.add_entry(SketchEntry(count, bytes(32), b""), ())

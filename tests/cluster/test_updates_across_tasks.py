@@ -14,7 +14,7 @@ from fedvault import Client, RefusedError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
 from fedvault.client.submitting import submission
-from fedvault.formats.requests import FingerprintQuery, GetEpochProof, ReadShard, RunQuery
+from fedvault.formats.requests import FingerprintQuery, GetEpochProof, ModelRoundsQuery, ReadShard, RunQuery
 from fedvault.home.signing_log import reserve_round
 from fedvault.home.sketch_log import SketchLog
 from fedvault.network.pool import ConnectionPool
@@ -147,7 +147,7 @@ def test_tasks_with_the_same_parent_read_no_update_and_query_no_other_task(clust
         request_counts.append(Counter())
         with mock.patch.object(ConnectionPool, "call", count_request):
             client.submit_update(cluster.create_update(MEMBER, 1, parent), parent=parent, timeout=TIMEOUT)
-    assert [set(counts) for counts in request_counts] == [{FingerprintQuery}] * len(tasks)
+    assert [set(counts) for counts in request_counts] == [{FingerprintQuery, ModelRoundsQuery}] * len(tasks)
 
 
 def test_near_copy_of_an_update_without_a_certificate_yet_is_refused(cluster, tmp_path):

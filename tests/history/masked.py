@@ -89,7 +89,10 @@ class MaskedRounds:
         baseline = next(
             ((item.baseline_norms, item.growth) for item, _ in self._iterate_baselines(number)), None
         )
-        return rules.compute_bounds(baseline, self.weights[number], 0.01 * math.sqrt(element_count))
+        weights = self.weights[number]
+        return rules.compute_bounds(
+            baseline, weights, 0.01 * math.sqrt(element_count), weights, element_count
+        )
 
     def compute_min_clip_factor(self, number, member, norm):
         baseline = next((item.baseline_norms for item, _ in self._iterate_baselines(number)), {})

@@ -29,15 +29,20 @@ def compute_median_bound(member, norms, sizes):
     return 2 * min(max(predicted, median), 32 * median)
 
 
-def compute_bounds(baseline, sizes, initial_bound):
+def compute_bounds(baseline, sizes, initial_bound, weights, element_count):
     """`baseline` is (norms by member, growth), or None."""
     norms, growth = baseline or ({}, 1.0)
     bounds = {name: compute_median_bound(name, norms, sizes) for name in sizes}
-    for name in norms.keys() & sizes.keys():
-        if bounds[name] < math.inf:
-            bounds[name] = min(bounds[name], 2 * max(norms[name], median_low(norms.values())))
-    bounds = {name: growth * bound for name, bound in bounds.items()}
-    return {name: bound if bound < math.inf else initial_bound for name, bound in bounds.items()}
+    if math.inf in bounds.values():
+        return dict.fromkeys(sizes, initial_bound)
+    median = median_low(norms.values())
+    ordinary = {name: growth * min(bounds[name], 2 * max(norms.get(name, 0), median)) for name in sizes}
+    fine_step = min(weights.values()) * median / (8 * math.sqrt(element_count))
+    limit = max(fine_step, compute_step(ordinary, weights)) * 2**24
+    return {
+        name: bound if name in norms else min(growth * bounds[name], max(limit / weights[name], bound))
+        for name, bound in ordinary.items()
+    }
 
 
 def limit_norms(norms, input_factors):

@@ -506,7 +506,9 @@ class MaskedTask:
         weights, baseline = ended.config["weights"], self.later_norms or self.parent_norms
         default_bound = max(0.01 * math.sqrt(len(total)), self.min_default_bound)
         initial_bound = ended.config["rounds"].get("initial_bound") or default_bound
-        bounds = masking.compute_bounds(baseline and (dict(baseline[0]), baseline[1]), sizes, initial_bound)
+        bounds = masking.compute_bounds(
+            baseline and (dict(baseline[0]), baseline[1]), sizes, initial_bound, weights, len(total)
+        )
         step, inputs = (
             masking.compute_step(bounds, weights),
             {item[0]: ended.maskings[item[0]] for item in ended.decision[3]},

@@ -1,6 +1,7 @@
 """The sketches of the updates that a home has submitted, in any task.
 
-One file for each parent is named after its fingerprint. The file `recent` has the latest ones of all parents.
+One file for each parent is named after its fingerprint. The file `recent` has the latest ones of all parents,
+and `parents` has the sketches of their parents.
 A file has records of RECORD_BYTES, each with its checksum.
 """
 
@@ -9,7 +10,7 @@ import logging
 import os
 import struct
 from collections.abc import Container
-from typing import BinaryIO, NamedTuple
+from typing import BinaryIO, Literal, NamedTuple
 
 from blake3 import blake3
 
@@ -21,14 +22,14 @@ from fedvault.runtime.files import create_directory, create_empty_file, sync_des
 SKETCH_BYTES = 3968
 RECORD_BYTES, _CHECKSUM_BYTES = 4096, 8
 _BODY = struct.Struct(f"88s32s{SKETCH_BYTES}s")
-# `recent` has between this many records and twice as many.
+# `recent` and `parents` have between this many records and twice as many.
 MIN_RECENT_COUNT = 256
 
 logger = logging.getLogger(__name__)
 
 
 class SketchEntry(NamedTuple):
-    """`fingerprint` is that of the unmasked update."""
+    """`fingerprint` is that of the unmasked update, or of the round's parent."""
 
     round_id: RoundId
     fingerprint: bytes
@@ -41,11 +42,12 @@ def _encode_entry(entry: SketchEntry) -> bytes:
 
 
 class SketchLog:
-    """The file of `parent`, or `recent` for None."""
+    """The file of the parent with the fingerprint `name`, or the bounded one with that name."""
 
-    def __init__(self, home: Home, parent: bytes | None) -> None:
+    def __init__(self, home: Home, name: bytes | Literal["recent", "parents"]) -> None:
         directory = home.directory / "training" / home.genesis.consortium_id.hex()[:16] / "sketches"
-        self._path, self._is_recent = directory / (parent.hex() if parent else "recent"), parent is None
+        self._path = directory / (name if isinstance(name, str) else name.hex())
+        self._is_bounded = isinstance(name, str)
 
     def _create_error(self, error: Exception) -> InvalidInputError:
         return InvalidInputError(f"cannot use {self._path}, so the update was not submitted: {error}")
@@ -71,6 +73,14 @@ class SketchLog:
         file.truncate()
         return kept
 
+    def list_entries(self) -> list[SketchEntry]:
+        try:
+            return self._decode_entries(self._path.read_bytes())
+        except FileNotFoundError:
+            return []
+        except OSError as error:
+            raise self._create_error(error) from error
+
     def add_entry(self, entry: SketchEntry, compared: Container[SketchEntry] | None) -> list[SketchEntry]:
         """Return the other entries that `compared` lacks. Without any, add `entry`.
 
@@ -88,7 +98,7 @@ class SketchLog:
                     if compared is not None and (new := [item for item in others if item not in compared]):
                         return new
                     if all(item[:2] != entry[:2] for item in entries):
-                        if self._is_recent and len(data) >= 2 * MIN_RECENT_COUNT * RECORD_BYTES:
+                        if self._is_bounded and len(data) >= 2 * MIN_RECENT_COUNT * RECORD_BYTES:
                             data = self._drop_oldest_records(file, data)
                         # The offset overwrites a record that a power loss has truncated.
                         file.seek(len(data) - len(data) % RECORD_BYTES, os.SEEK_SET)

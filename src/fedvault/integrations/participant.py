@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from fedvault.client.api import Client
 from fedvault.client.results import Certificate, Model
+from fedvault.client.submitting.near_copies import NearCopyError, ScaledCopyError
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.plans import Plan, parse_plan
@@ -25,6 +26,7 @@ from fedvault.integrations.updates import (
     add_momentum,
     check_changed,
     convert_update,
+    randomize_change,
 )
 from fedvault.ledger.heads import Head
 from fedvault.ledger.training.retractions import list_ancestor_rounds
@@ -41,6 +43,13 @@ MOMENTUM_TIMEOUT_SECONDS = 60.0
 _MAX_REPLAY_COUNT = 8
 
 _logger = logging.getLogger(__name__)
+
+
+def _select_trained_tensors(model: Model) -> Tensors:
+    """Running statistics are estimates, not steps of an optimizer, and a variance must stay nonnegative."""
+    model_format = get_model_format(model.spec)
+    kept_names = {*model_format.map_constants(), *model_format.scale_exponents, *model_format.nonnegative}
+    return {name: values for name, values in model.checkpoint_tensors.items() if name not in kept_names}
 
 
 class Participant:
@@ -154,7 +163,8 @@ class Participant:
         `round_number`, and `tensors` differs from it and from `start_tensors`. Raises RepeatedUpdateError
         instead of waiting for a round that still lacks the member's update, and in the end RefusedError.
         An update that `is_early`, because the round closes, can be a few steps from the previous one, so
-        its refusal does not count.
+        its refusal does not count. If further training does not end the refusals as a near copy, the update
+        is randomized, so that it cancels in no difference of two sums (journal/2623).
         """
         if self._parent is None or self._parent.next_round != round_number:
             raise InvalidInputError(
@@ -165,8 +175,15 @@ class Participant:
         update = convert_update(tensors, self.spec)
         for untrained in (self._parent.checkpoint_tensors, self.start_tensors):
             check_changed(update, untrained)
-        submit = partial(self._client.submit_update, update, parent=self._parent, max_round=round_number)
-        self._submit_update(round_number, lambda timeout: submit(timeout=timeout), is_early=is_early)
+        submit = partial(self._client.submit_update, parent=self._parent, max_round=round_number)
+        try:
+            self._submit_update(
+                round_number, lambda timeout: submit(update, timeout=timeout), is_early=is_early
+            )
+        except NearCopyError as error:
+            _logger.warning("round %d gets the update with random factors, because %s", round_number, error)
+            randomized = randomize_change(update, _select_trained_tensors(self._parent))
+            self._submit_update(round_number, lambda timeout: submit(randomized, timeout=timeout))
         self.deadline.submission_seconds = time.monotonic() - start_time
         return self.join(round_number + 1)
 
@@ -219,15 +236,9 @@ class Participant:
                 # That model may be lost, or date from before the member joined.
                 _logger.warning("round %d starts without momentum: %s", model.next_round, error)
                 return model.checkpoint_tensors
-        # Running statistics are estimates, not steps of an optimizer, and a variance must stay nonnegative.
-        model_format = get_model_format(model.spec)
-        kept_names = {*model_format.map_constants(), *model_format.scale_exponents, *model_format.nonnegative}
-        trained = {
-            name: values for name, values in model.checkpoint_tensors.items() if name not in kept_names
-        }
         return {
             **model.checkpoint_tensors,
-            **add_momentum(trained, previous.checkpoint_tensors, model.plan.momentum),
+            **add_momentum(_select_trained_tensors(model), previous.checkpoint_tensors, model.plan.momentum),
         }
 
     def _read_parent_of_model(self, model: Model) -> Model:
@@ -241,7 +252,7 @@ class Participant:
         try:
             if self._submit_update(number, lambda timeout: client.finish_update(parent, timeout=timeout)):
                 return True
-        except RepeatedUpdateError:
+        except (RepeatedUpdateError, NearCopyError):
             return False
         if client.read_last_round() < number:
             return False
@@ -262,7 +273,7 @@ class Participant:
                 return False
             _logger.info("round %d: the update is saved", round_number)
         except RefusedError as error:
-            if error.code == "replay":
+            if error.code == "replay" and not isinstance(error, ScaledCopyError):
                 self._replay_counts[round_number] += 0 if is_early else 1
                 if self._replay_counts[round_number] <= _MAX_REPLAY_COUNT:
                     _logger.warning("round %d needs further training: %s", round_number, error)

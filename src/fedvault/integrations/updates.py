@@ -1,9 +1,11 @@
 """Checks, independent of any framework, that an update was trained from its parent model."""
 
+import secrets
 from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
+from blake3 import blake3
 
 from fedvault.adapters.exports import decode_tensors
 from fedvault.adapters.payload import Array, PayloadLayout, get_dtype
@@ -47,3 +49,16 @@ def add_momentum(parent: Tensors, previous: Tensors, momentum: float) -> Tensors
     return {
         name: values + np.float32(momentum) * (values - previous[name]) for name, values in parent.items()
     }
+
+
+def randomize_change(update: Tensors, parent: Tensors) -> Tensors:
+    """Multiply the change of each value of `parent` by a secret factor from 0 to 2, which keeps its mean."""
+    key, result = secrets.token_bytes(32), dict(update)
+    for name, parent_values in parent.items():
+        values = update[name].astype(np.float32)
+        start = parent_values.astype(update[name].dtype).astype(np.float32)
+        # Tied tensors must stay equal.
+        stream = blake3(values.tobytes(), key=key).digest(2 * values.size)
+        factors = np.frombuffer(stream, "<u2").reshape(values.shape) * np.float32(2.0**-15)
+        result[name] = np.asarray(start + factors * (values - start)).astype(update[name].dtype)
+    return result

@@ -99,6 +99,12 @@ def check_round_model(
         tolerance = (len(manifest.inputs) + 1) * step + change / {8: 126, 16: 32_000}[
             config.rounds.delta_bits
         ]
+        if parent.spec.dtype != "float32":
+            # A sender dithers each 16-bit value by up to half a unit.
+            magnitude = max(np.abs(tensor).max(initial=0) for tensor in parent_tensors.values())
+            tolerance += (magnitude + max(norms.values())) * {"bfloat16": 2**-8, "float16": 2**-11}[
+                parent.spec.dtype
+            ]
     else:
         expected = reference.compute_clipped_mean(
             parent_tensors, weights, get_update, thread_count, scales_bounds=scales_bounds

@@ -23,6 +23,8 @@ MAX_WORD_NORM = 2.0**24
 INITIAL_BOUND_RMS = 0.01
 # Running statistics reach the values of the data within round 1, whatever the learning rate (journal/2422).
 MIN_INITIAL_BOUND_WITH_STATISTICS = 32.0
+# Rounding changes words of this root mean square by 3.6%.
+FINE_WORD_RMS = 8
 MIN_ORDINARY_FACTOR = 0.5
 # The inputs' sum may exceed the sum of their limits by this factor, which covers the norm check's slack.
 SUM_NORM_RATIO = 2
@@ -124,9 +126,17 @@ class MaskParameters:
             return dict.fromkeys(self.sizes, self.initial_bound)
         norms = dict(baseline.norms)
         median = median_low(norms.values())
-        return {
-            name: baseline.growth * min(bound, CLIP_BOUND_RATIO * max(norms.get(name, math.inf), median))
+        bounds = {
+            name: baseline.growth * min(bound, CLIP_BOUND_RATIO * max(norms.get(name, 0.0), median))
             for name, bound in self._median_bounds.items()
+        }
+        # A trainer without a norm may stay absent, so it gets only what leaves the others a fine step.
+        fine_step = min(self.weights.values()) * median / (FINE_WORD_RMS * math.sqrt(self.element_count))
+        limit = max(fine_step * MAX_WORD_NORM, *(self.weights[name] * bounds[name] for name in bounds))
+        return bounds | {
+            name: min(baseline.growth * bound, max(limit / self.weights[name], bounds[name]))
+            for name, bound in self._median_bounds.items()
+            if name not in norms
         }
 
     @cached_property

@@ -1,10 +1,12 @@
 """How the bounds of successive masked rounds follow the declared norms."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fedvault.formats.masking import Masking, RoundNorms
 from fedvault.masking.bounds import compute_median_bounds, round_norm
+from tests.support import independent_masking
 from tests.support.masked_arithmetic import MaskedArithmetic, create_config
 
 
@@ -148,6 +150,22 @@ def test_bound_of_a_large_trainer_follows_its_own_norm(large_norm, expected):
     previous = replace(round_.parameters.masked_round, decided_norms=RoundNorms(tuple(norms), 1.0))
     bounds = MaskedArithmetic(genesis, round_.config, previous=previous).parameters.bounds
     assert list(bounds.values()) == [expected, 2, 2, 2]
+
+
+@pytest.mark.parametrize("growth", [1.0, 4.0])
+def test_absent_large_trainer_leaves_the_others_a_fine_step(growth):
+    genesis, config = create_config([57] + [1] * 9, (15_000_000,))
+    config, parent = replace(config, rule="scaled_clipped_mean"), np.zeros(1)
+    round_ = MaskedArithmetic(genesis, config, parent)
+    norms = RoundNorms(tuple((name, 1.0) for name in round_.names[1:]), growth)
+    previous = replace(round_.parameters.masked_round, decided_norms=norms)
+    parameters = MaskedArithmetic(genesis, config, parent, previous=previous).parameters
+    words = np.random.default_rng(0).normal(0, 15_000_000**-0.5, 10_000) / parameters.step
+    assert np.linalg.norm(np.rint(words) - words) < 0.04 * np.linalg.norm(words)
+    assert parameters.bounds[round_.names[0]] > 9
+    weights = parameters.weights
+    baseline = dict(norms.norms), growth
+    assert parameters.bounds == independent_masking.compute_bounds(baseline, weights, 1, weights, 15_000_000)
 
 
 def test_round_without_a_model_sets_the_baseline(first_round):

@@ -39,7 +39,9 @@ class _Words:
         return np.frombuffer(self.payload[start:stop], "<u4")
 
 
-async def fetch_opened_update(session: Session, round_number: int, member: str) -> results.OpenedUpdate:
+async def fetch_opened_update(
+    session: Session, round_number: int, member: str, *, retries: bool = True
+) -> results.OpenedUpdate:
     ledger, home = session.ledger, session.home
     if member != home.name and home.identity.kind != "auditor":
         raise RefusedError(f"{home.name!r} is no auditor, and may open only its own updates")
@@ -61,7 +63,7 @@ async def fetch_opened_update(session: Session, round_number: int, member: str) 
         set_stage("waiting for an inspector to send the update's seeds", "unavailable")
         seeds = await fetch_investigated_seeds(session.pool, ledger, pinned.config, statement)
     async with start_tasks(read_model(session, parent.round_number)) as (parent_read,):
-        update = await fetch_update(session, round_number, member, uses_home=True)
+        update = await fetch_update(session, round_number, member, retries=retries, uses_home=True)
         parent_payload = (await parent_read).payload
     set_stage("unmasking the update")
     definition, spec, header = session.definition, session.definition.spec, session.model_layout.header

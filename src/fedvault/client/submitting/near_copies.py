@@ -14,15 +14,17 @@ have requested a certificate for it that the ledger lacks.
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeAlias
 
 from fedvault.client.session import Session
+from fedvault.client.submitting.earlier_updates import iterate_earlier_updates
 from fedvault.client.submitting.masked_updates import PinnedRound
-from fedvault.client.submitting.parents import read_parent_payload, view_elements
+from fedvault.client.submitting.parents import read_parent_payload, view_compared_elements
 from fedvault.client.submitting.updates import NewUpdate
 from fedvault.errors import RefusedError
+from fedvault.formats.plans import parse_plan
 from fedvault.formats.requests import FingerprintQuery
-from fedvault.formats.round_ids import split_round_id
+from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
 from fedvault.formats.state import FingerprintEntry
 from fedvault.home.privacy_log import MaskedRequest, PrivacyLog
 from fedvault.home.sketch_log import SketchEntry, SketchLog
@@ -30,16 +32,28 @@ from fedvault.ledger.access.authorization import RETRAINING_ADVICE
 from fedvault.runtime.tasks import gather_all
 
 if TYPE_CHECKING:
-    from fedvault.adapters.payload import PayloadBytes
     from fedvault.masking.sender import ElementReader
 
 # The radius of a near copy, as a fraction of an update's distance from its parent. The same training on other
 # hardware stays far below it.
 NEAR_COPY_FRACTION = 0.1
+# A model's export in 16 bits is within this fraction of its norm.
+EXPORT_FRACTION = 2.0**-8
 LOCK_POLL_SECONDS = 0.005
 _SGD_ADVICE = (
     "SGD with small steps keeps its direction with any seed, so use other data or AdamW for this round"
 )
+
+
+class NearCopyError(RefusedError):
+    """The refusal of an update that nearly equals an earlier one."""
+
+
+class ScaledCopyError(NearCopyError):
+    """A near copy whose change has another size. Further steps in the same direction are refused too."""
+
+
+_Comparison: TypeAlias = Callable[[SketchEntry, SketchEntry], Awaitable[type[NearCopyError] | None]]
 
 
 async def _refuse_input(session: Session, entry: SketchEntry) -> None:
@@ -73,13 +87,18 @@ class NearCopyCheck:
         round_state = pinned.state
         assert round_state.parent is not None
         self._session, self._round_state, self._update = session, round_state, update
-        self._recent_log = SketchLog(session.home, None)
         self._privacy_log = PrivacyLog(session.home, "masked" if pinned.masked_round else "plaintext")
         self._context = pinned.context
         self._parent_sketch: bytes | None = None
-        self._change_norm: float | None = None
+        # A plaintext round does not read its parent for this record, which there only serves momentum.
+        self._records_parent = bool(
+            pinned.masked_round
+            or (update.origin.parent_payload and parse_plan(pinned.config.task.plan).momentum)
+        )
+        self._parents: dict[RoundId, SketchEntry] = {}
+        self._same_parent_updates: set[tuple[RoundId, bytes]] = set()
         self._radius_factor: float | None = None
-        self._pending_syncs: list[Callable[[], None]] = []
+        self._pending_logs: set[SketchLog | PrivacyLog] = set()
 
     def _check_privacy(self, fingerprint: bytes, relation: str) -> None:
         if (log := self._privacy_log).has_other_privacy(fingerprint):
@@ -133,31 +152,21 @@ class NearCopyCheck:
 
     async def _read_parent_elements(self) -> "ElementReader":
         parent = await read_parent_payload(self._session, self._round_state, self._update)
-        return self._view_values(parent, "float32")
+        return view_compared_elements(self._session.definition.spec, parent, "float32")
 
     def _get_update_elements(self) -> "ElementReader":
-        return self._view_values(self._update.payload)
+        return view_compared_elements(self._session.definition.spec, self._update.payload)
 
-    def _view_values(self, payload: "PayloadBytes", dtype: str | None = None) -> "ElementReader":
-        from fedvault.adapters.payload_elements import compute_rescaling, rescale_payload
-
-        if compute_rescaling(spec := self._session.definition.spec):
-            return rescale_payload(spec, payload, dtype).elements
-        return view_elements(spec, payload, dtype)
-
-    async def _open_parent_log(self) -> SketchLog:
-        """Return the log of the parent's values, whatever scales its task gives them."""
+    async def _identify_parent(self) -> bytes:
+        """Return the fingerprint of the parent's values, whatever scales its task gives them."""
         from fedvault.adapters.payload_elements import compute_rescaling, rescale_payload
         from fedvault.adapters.payload_files import read_model_fingerprint
 
         assert self._round_state.parent is not None
-        fingerprint = self._round_state.parent.fingerprint
-        if compute_rescaling(spec := self._session.definition.spec):
-            parent = await read_parent_payload(self._session, self._round_state, self._update)
-            fingerprint = await asyncio.to_thread(
-                read_model_fingerprint, rescale_payload(spec, parent, "float32"), spec
-            )
-        return SketchLog(self._session.home, fingerprint)
+        if not compute_rescaling(spec := self._session.definition.spec):
+            return self._round_state.parent.fingerprint
+        parent = await read_parent_payload(self._session, self._round_state, self._update)
+        return await asyncio.to_thread(read_model_fingerprint, rescale_payload(spec, parent, "float32"), spec)
 
     def _compute_sketch(self, elements: "ElementReader") -> bytes:
         """A masked round needs BLAS anyway."""
@@ -169,86 +178,154 @@ class NearCopyCheck:
         with limit_blas_threads():
             return compute_sketch(elements, uses_blas=True)
 
-    async def _is_within_radius(self, distance: float, change_norm: float) -> bool:
-        """The factor is at most 1, and takes a pass over the update, so an ordinary update skips it."""
-        from fedvault.client.submitting.sketches import compute_radius_factor
-
-        if not distance <= NEAR_COPY_FRACTION * change_norm < math.inf:
-            return False
-        if self._radius_factor is None:
-            elements = self._get_update_elements(), await self._read_parent_elements()
-            self._radius_factor = await asyncio.to_thread(compute_radius_factor, *elements)
-        return distance <= NEAR_COPY_FRACTION * change_norm * self._radius_factor
-
-    async def _has_same_direction(self, entry: SketchEntry, earlier: SketchEntry) -> bool:
-        """For one parent. A multiple of an earlier change cancels in a multiple of the earlier sum."""
-        from fedvault.client.submitting.sketches import estimate_sine
-
+    async def _get_parent_sketch(self) -> bytes:
         if self._parent_sketch is None:
             self._parent_sketch = await asyncio.to_thread(
                 self._compute_sketch, await self._read_parent_elements()
             )
-        return await self._is_within_radius(
-            estimate_sine(entry.sketch, earlier.sketch, self._parent_sketch), 1
-        )
+        return self._parent_sketch
 
-    async def _has_same_values(self, entry: SketchEntry, earlier: SketchEntry) -> bool:
-        """For any parents. The aggregators of two plaintext rounds read both updates anyway."""
-        from fedvault.client.submitting.sketches import compute_distance, estimate_distance
+    async def _is_within_radius(self, fraction: float) -> bool:
+        """The factor is at most 1, and takes a pass over the update, so an ordinary update skips it."""
+        from fedvault.client.submitting.sketches import compute_radius_factor
 
-        if self._privacy_log.privacy == "plaintext" and not self._privacy_log.has_other_privacy(
-            earlier.fingerprint
-        ):
+        if not fraction <= NEAR_COPY_FRACTION:
             return False
-        if self._change_norm is None:
+        if self._radius_factor is None:
             elements = self._get_update_elements(), await self._read_parent_elements()
-            self._change_norm = await asyncio.to_thread(compute_distance, *elements)
-        return await self._is_within_radius(
-            estimate_distance(entry.sketch, earlier.sketch), self._change_norm
+            self._radius_factor = await asyncio.to_thread(compute_radius_factor, *elements)
+        return fraction <= NEAR_COPY_FRACTION * self._radius_factor
+
+    def _involves_masks(self, earlier: SketchEntry) -> bool:
+        log = self._privacy_log
+        return log.privacy == "masked" or log.has_other_privacy(earlier.fingerprint)
+
+    def _list_momentum_directions(self, *round_ids: RoundId) -> list[bytes]:
+        """Return the public changes of these rounds' parents, which momentum adds to the training."""
+        from fedvault.client.submitting.sketches import subtract_sketches
+
+        directions = {}
+        for round_id in round_ids:
+            (task, number), parent = split_round_id(round_id), self._parents.get(round_id)
+            numbers = (
+                split_round_id(item.round_id)[1]
+                for item in self._parents.values()
+                if parent
+                and (split_round_id(item.round_id)[0], item.fingerprint) == (task, parent.fingerprint)
+            )
+            if parent and (previous := self._parents.get(build_round_id(task, min(number, *numbers) - 1))):
+                directions[previous.fingerprint] = subtract_sketches(parent.sketch, previous.sketch)
+        return list(directions.values())
+
+    async def _compare_changes(
+        self, entry: SketchEntry, earlier: SketchEntry, earlier_parent: bytes | None = None
+    ) -> type[NearCopyError] | None:
+        """By default, both have one parent. A multiple of a change cancels in a multiple of its sum."""
+        from fedvault.client.submitting.sketches import compare_changes, subtract_sketches
+
+        parent = await self._get_parent_sketch()
+        distance, sine = compare_changes(
+            subtract_sketches(entry.sketch, parent),
+            subtract_sketches(earlier.sketch, earlier_parent or parent),
+            self._list_momentum_directions(entry.round_id, earlier.round_id),
+        )
+        if await self._is_within_radius(distance):
+            return NearCopyError
+        return (
+            ScaledCopyError if self._involves_masks(earlier) and await self._is_within_radius(sine) else None
         )
 
-    async def _add_entry(
-        self,
-        log: SketchLog,
-        entry: SketchEntry,
-        is_near_copy: Callable[[SketchEntry, SketchEntry], Awaitable[bool]] | None,
-    ) -> None:
+    async def _compare_values(self, entry: SketchEntry, earlier: SketchEntry) -> type[NearCopyError] | None:
+        """For another parent. The aggregators of two plaintext rounds read both updates anyway."""
+        from fedvault.client.submitting.sketches import estimate_distance
+
+        if earlier[:2] in self._same_parent_updates or not self._involves_masks(earlier):
+            return None
+        parent, other = await self._get_parent_sketch(), self._parents.get(earlier.round_id)
+        if (
+            other
+            and split_round_id(earlier.round_id)[0] != self._session.ledger.task
+            and estimate_distance(parent, other.sketch) <= EXPORT_FRACTION * estimate_distance(parent)
+            and (error_type := await self._compare_changes(entry, earlier, other.sketch))
+        ):
+            return error_type
+        change_norm = estimate_distance(entry.sketch, parent)
+        fraction = estimate_distance(entry.sketch, earlier.sketch) / change_norm if change_norm else math.inf
+        return NearCopyError if await self._is_within_radius(fraction) else None
+
+    async def _refuse_near_copy(self, earlier: SketchEntry, error_type: type[NearCopyError]) -> None:
+        """Return if `earlier` is in no sum, and can enter none."""
+        try:
+            self._check_privacy(earlier.fingerprint, "nearly equals")
+            if earlier.round_id != self._round_state.round_id:
+                await _refuse_input(self._session, earlier)
+            await self._check_certificates(earlier.fingerprint, "nearly equals")
+        except RefusedError as error:
+            if error.code != "replay":
+                raise
+            raise error_type(str(error), error.code) from None
+
+    async def _add_entry(self, log: SketchLog, entry: SketchEntry, compare: _Comparison | None) -> None:
         """Add `entry` to `log`, or raise RefusedError. Only a near copy needs the validators."""
         compared = set[SketchEntry]()
         while True:
             try:
-                new = await asyncio.to_thread(log.add_entry, entry, compared if is_near_copy else None)
+                new = await asyncio.to_thread(log.add_entry, entry, compared if compare else None)
             except BlockingIOError:
                 await asyncio.sleep(LOCK_POLL_SECONDS)
                 continue
-            if not (new and is_near_copy):
+            if not (new and compare):
+                self._pending_logs.add(log)
                 return
             for earlier in filter(self._needs_comparison, new):
-                if await is_near_copy(entry, earlier):
-                    self._check_privacy(earlier.fingerprint, "nearly equals")
-                    if earlier.round_id != entry.round_id:
-                        await _refuse_input(self._session, earlier)
-                    await self._check_certificates(earlier.fingerprint, "nearly equals")
+                if error_type := await compare(entry, earlier):
+                    await self._refuse_near_copy(earlier, error_type)
             compared.update(new)
+
+    async def _add_earlier_updates(self, parent_log: SketchLog) -> None:
+        """Add the certified updates that `parent_log` lacks."""
+        from fedvault.adapters.payload import PayloadLayout
+
+        known_ids = {item.round_id for item in await asyncio.to_thread(parent_log.list_entries)}
+        async for earlier in iterate_earlier_updates(self._session, self._round_state, known_ids):
+            if PayloadLayout(earlier.spec, earlier.dtype).matches(earlier.payload):
+                elements = view_compared_elements(earlier.spec, earlier.payload, earlier.dtype)
+                sketch = await asyncio.to_thread(self._compute_sketch, elements)
+                PrivacyLog(self._session.home, earlier.privacy).add_upload(earlier.adapter_fingerprint)
+                entry = SketchEntry(earlier.round_id, earlier.adapter_fingerprint, sketch)
+                await self._add_entry(parent_log, entry, None)
 
     async def _record_update(self, *, skips_checks: bool) -> None:
         from fedvault.adapters.payload import PayloadLayout
 
+        home, round_id = self._session.home, self._round_state.round_id
         if PayloadLayout(self._session.definition.spec).matches(self._update.payload):
             sketch = await asyncio.to_thread(self._compute_sketch, self._get_update_elements())
-            entry = SketchEntry(self._round_state.round_id, self._update.fingerprint, sketch)
-            for log, is_near_copy in (
-                (await self._open_parent_log(), self._has_same_direction),
-                (self._recent_log, self._has_same_values),
-            ):
-                await self._add_entry(log, entry, None if skips_checks else is_near_copy)
-                self._pending_syncs.append(log.sync)
+            entry = SketchEntry(round_id, self._update.fingerprint, sketch)
+            parent_log, parents_log = (
+                SketchLog(home, parent := await self._identify_parent()),
+                SketchLog(home, "parents"),
+            )
+            if self._records_parent:
+                await self._add_entry(
+                    parents_log, SketchEntry(round_id, parent, await self._get_parent_sketch()), None
+                )
+            if not skips_checks:
+                await self._add_earlier_updates(parent_log)
+                self._parents = {
+                    item.round_id: item for item in await asyncio.to_thread(parents_log.list_entries)
+                }
+            await self._add_entry(parent_log, entry, None if skips_checks else self._compare_changes)
+            self._same_parent_updates = {item[:2] for item in parent_log.list_entries()}
+            await self._add_entry(
+                SketchLog(home, "recent"), entry, None if skips_checks else self._compare_values
+            )
         await asyncio.to_thread(self._privacy_log.add_upload, self._update.fingerprint)
-        self._pending_syncs.append(self._privacy_log.sync)
+        self._pending_logs.add(self._privacy_log)
 
     async def record_durably(self, *, skips_checks: bool = False) -> None:
         """Without `skips_checks`, `check_before_upload` has preceded the call."""
         if skips_checks:
             await self._record_update(skips_checks=True)
-        await gather_all(map(asyncio.to_thread, self._pending_syncs))
-        self._pending_syncs.clear()
+        await gather_all(asyncio.to_thread(log.sync) for log in self._pending_logs)
+        self._pending_logs.clear()

@@ -13,7 +13,6 @@ from fedvault.client.queries.tasks import describe_task_selection
 from fedvault.client.session import Session
 from fedvault.client.submitting.updates import NewUpdate, convert_fingerprints
 from fedvault.errors import InvalidInputError, RefusedError
-from fedvault.formats.masking import MIN_CHANGED_ELEMENT_COUNT, PROJECTION_WORDS
 from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.requests import FingerprintQuery, ModelRoundsQuery, RoundQuery
 from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
@@ -29,6 +28,7 @@ from fedvault.runtime.spools import open_spool
 if TYPE_CHECKING:
     from fedvault.adapters.payload import PayloadBytes
     from fedvault.adapters.payload_elements import PayloadElements
+    from fedvault.masking.sender import ElementReader
 
 
 def _create_untrained_error(spec: AdapterSpec, comparison: str) -> InvalidInputError:
@@ -101,6 +101,17 @@ def view_elements(spec: AdapterSpec, payload: "PayloadBytes", dtype: str | None 
     from fedvault.adapters.payload_elements import PayloadElements
 
     return PayloadElements(PayloadLayout(spec, dtype), payload)
+
+
+def view_compared_elements(
+    spec: AdapterSpec, payload: "PayloadBytes", dtype: str | None = None
+) -> "ElementReader":
+    """Return the elements with scales under which running statistics count for almost nothing."""
+    from fedvault.adapters.payload_elements import compute_rescaling, rescale_payload
+
+    if compute_rescaling(spec):
+        return rescale_payload(spec, payload, dtype).elements
+    return view_elements(spec, payload, dtype)
 
 
 def list_16_bit_dtypes(spec: AdapterSpec, payload: "PayloadBytes") -> list[str]:
@@ -222,25 +233,13 @@ async def check_range(session: Session, round_state: RoundState, update: NewUpda
         await asyncio.to_thread(_check_differences, spec, elements, view_elements(spec, parent, "float32"))
 
 
-def _count_changes(elements: "PayloadElements", parent: "PayloadElements", max_count: int) -> int:
-    count = 0
-    for block, parent_block in zip(elements.iterate_blocks(), parent.iterate_blocks(), strict=True):
-        if (count := count + int((block != parent_block).sum())) >= max_count:
-            break
-    return count
-
-
 async def check_change_count(session: Session, round_state: RoundState, update: NewUpdate) -> None:
     """Raise InvalidInputError if an inspector could solve the masked `update` from its projection."""
+    from fedvault.masking.concentration import check_concentration
+
     spec, parent = session.definition.spec, await read_parent_payload(session, round_state, update)
-    elements = view_elements(spec, update.payload), view_elements(spec, parent, "float32")
-    count = await asyncio.to_thread(_count_changes, *elements, MIN_CHANGED_ELEMENT_COUNT)
-    if count < MIN_CHANGED_ELEMENT_COUNT:
-        raise InvalidInputError(
-            f"the update changes {count} values of its parent, expected {MIN_CHANGED_ELEMENT_COUNT} or more: "
-            f"an inspector sees {PROJECTION_WORDS} sums of a masked update, which would reveal so few. Train "
-            'more parameters, or use a task with privacy = "plaintext"'
-        )
+    elements = view_compared_elements(spec, update.payload), view_compared_elements(spec, parent, "float32")
+    await asyncio.to_thread(check_concentration, *elements)
 
 
 async def check_named_parents(session: Session, head: Head, update: NewUpdate) -> None:

@@ -1,7 +1,7 @@
 """A small linear sketch of an update, from which its distance to another follows."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -50,13 +50,6 @@ def _iterate_differences(first: "ElementReader", second: "ElementReader") -> Ite
         yield np.subtract(first[start : start + step], second[start : start + step], dtype="f8")
 
 
-def compute_distance(first: "ElementReader", second: "ElementReader") -> float:
-    with np.errstate(all="ignore"):
-        return math.sqrt(
-            sum(float(np.einsum("i,i", item, item)) for item in _iterate_differences(first, second))
-        )
-
-
 def compute_radius_factor(update: "ElementReader", parent: "ElementReader") -> float:
     """Return the share of the change's norm that is not in its outliers, if those dominate it, else 1.
 
@@ -76,16 +69,29 @@ def compute_radius_factor(update: "ElementReader", parent: "ElementReader") -> f
     return max(share, MIN_INLIER_SHARE) if share < MAX_INLIER_SHARE else 1.0
 
 
-def estimate_sine(first: bytes, second: bytes, origin: bytes) -> float:
-    """Return about the sine of the angle between two changes from `origin`; NaN if one is 0 or not finite."""
+def subtract_sketches(first: bytes, second: bytes) -> bytes:
     with np.errstate(all="ignore"):
-        left, right = (np.frombuffer(item, "<f8") - np.frombuffer(origin, "<f8") for item in (first, second))
+        return bytes(np.frombuffer(first, "<f8") - np.frombuffer(second, "<f8"))
+
+
+def compare_changes(change: bytes, earlier: bytes, ignored: Sequence[bytes]) -> tuple[float, float]:
+    """Return about the changes' distance, relative to the norm of `earlier`, and the sine of their angle.
+
+    The arguments are sketches. The directions `ignored` do not count. NaN results from a change of 0.
+    """
+    vectors = [np.frombuffer(item, "<f8") for item in (*ignored, change, earlier)]
+    with np.errstate(all="ignore"):
+        while len(vectors) > 2:
+            if 0 < (square := np.square(direction := vectors.pop(0)).sum()) < math.inf:
+                vectors = [item - direction * ((item * direction).sum() / square) for item in vectors]
+        left, right = vectors
         cosine = (left * right).sum() / np.sqrt(np.square(left).sum() * np.square(right).sum())
-        return float(np.sqrt(np.maximum(1 - cosine**2, 0)))
+        distance = np.sqrt(np.square(left - right).sum() / np.square(right).sum())
+        return float(distance), float(np.sqrt(np.maximum(1 - cosine**2, 0)))
 
 
-def estimate_distance(first: bytes, second: bytes) -> float:
-    """Return about the Euclidean distance of the elements that have these sketches."""
+def estimate_distance(first: bytes, second: bytes = bytes(8 * SUM_COUNT * ROW_ELEMENTS)) -> float:
+    """Return about the Euclidean distance of the elements that have these sketches, by default from 0."""
     with np.errstate(all="ignore"):
         difference = np.frombuffer(first, "<f8") - np.frombuffer(second, "<f8")
         return float(np.linalg.norm(difference)) / math.sqrt(SUM_COUNT)

@@ -1,0 +1,147 @@
+"""Repeated training enters no second sum, and new training is not mistaken for it."""
+
+from contextlib import closing
+
+import numpy as np
+import pytest
+from safetensors.numpy import save_file
+
+from fedvault import Client, RefusedError
+from fedvault.adapters.payload import get_dtype
+from fedvault.integrations.participant import Participant
+from fedvault.integrations.updates import RepeatedUpdateError
+from tests.cluster.governance_support import execute_proposal
+from tests.cluster.harness import PRIVACIES, TIMEOUT, copy_home
+from tests.cluster.task_support import create_task
+from tests.support.faulty_rounds import flatten_tensors
+from tests.support.interrupted_submissions import create_near_copy
+
+MEMBER = "member-00"
+
+
+def assert_refused(client, update, parent):
+    with pytest.raises(RefusedError, match="nearly equals that of round") as caught:
+        client.submit_update(update, parent=parent, timeout=TIMEOUT)
+    assert caught.value.code == "replay"
+
+
+@pytest.mark.parametrize("privacy", PRIVACIES)
+@pytest.mark.parametrize("event", ["rollback", "second_task"])
+def test_near_copy_from_another_copy_of_the_home_is_refused(create_cluster, tmp_path, privacy, event):
+    cluster = create_cluster(aggregation={"privacy": privacy})
+    home = copy_home(cluster.get_home(MEMBER), tmp_path / "home")
+    cluster.run_round().save(tmp_path / "model")
+    update, task = cluster.create_update(MEMBER, 2), "default" if event == "rollback" else "second"
+    cluster.run_round()
+    if event == "rollback":
+        execute_proposal(cluster, "--rollback", 1)
+    else:
+        create_task(cluster, task, model=tmp_path / "model")
+    with Client(home, task=task) as client:
+        parent = client.wait_for_parent(timeout=TIMEOUT)
+        assert_refused(client, create_near_copy(update), parent)
+        client.submit_update(cluster.create_update(MEMBER, 9, parent), parent=parent, timeout=TIMEOUT)
+
+
+def repeat_round_with_momentum(create_cluster, privacy, training_ratio):
+    """Return a client, model 1, and a function that creates an update of it from a seed and a momentum.
+
+    A rollback has restored model 1 after the member's input with seed 1 and momentum 0.8. The training's
+    size is `training_ratio` times that of the last model's change.
+    """
+    cluster = create_cluster(plan={"momentum": 0.8}, aggregation={"privacy": privacy})
+    previous, parent = cluster.get_client().get_model(), cluster.run_round()
+
+    def create_update(seed, momentum):
+        generator, update = np.random.default_rng(seed), {}
+        for name, values in parent.tensors.items():
+            step = values - previous.tensors[name]
+            training = training_ratio * step.std() * generator.standard_normal(values.shape, np.float32)
+            update[name] = values + momentum * step + training
+        return update
+
+    client = cluster.get_client(MEMBER)
+    client.submit_update(create_update(1, 0.8), parent=parent, timeout=TIMEOUT)
+    cluster.run_round(cluster.members[1:])
+    execute_proposal(cluster, "--rollback", 1)
+    return client, parent, create_update
+
+
+@pytest.mark.parametrize("privacy", PRIVACIES)
+def test_same_training_under_another_momentum_is_refused(create_cluster, privacy):
+    """The training is as large as the momentum term, so another momentum gives another direction."""
+    client, parent, create_update = repeat_round_with_momentum(create_cluster, privacy, 1.0)
+    assert_refused(client, create_update(1, 0.0), parent)
+
+
+@pytest.mark.parametrize("privacy", PRIVACIES)
+def test_new_training_that_is_small_beside_the_momentum_is_saved(create_cluster, privacy):
+    """The training is as small as at the end of a decaying schedule."""
+    client, parent, create_update = repeat_round_with_momentum(create_cluster, privacy, 0.01)
+    assert client.submit_update(create_update(2, 0.8), parent=parent, timeout=TIMEOUT).round_number == 4
+
+
+@pytest.mark.parametrize("tasks", [("default", "second"), ("second", "default")])
+def test_equal_change_of_a_model_and_of_its_export_is_refused(create_cluster, tmp_path, tasks):
+    """The change is about as small as the rounding, so the two adapters are far apart."""
+    values = np.random.default_rng(0).normal(0, 0.05, (64, 128)).astype(get_dtype("bfloat16"))
+    save_file({"weight": values}, path := tmp_path / "model-0.safetensors")
+    cluster = create_cluster(model=path, aggregation={"privacy": "masked"})
+    (model := cluster.run_round()).save(path := tmp_path / "model-1.safetensors")
+    assert create_task(cluster, "second", model=path).fingerprint != model.fingerprint
+
+    def create_submission(task, seed):
+        parent, generator = (
+            cluster.get_client(task=task).wait_for_parent(timeout=TIMEOUT),
+            np.random.default_rng(seed),
+        )
+        deviation = np.float32(flatten_tensors(parent.tensors).std() / 500)
+        update = {
+            name: values + deviation * generator.standard_normal(values.shape, np.float32)
+            for name, values in parent.tensors.items()
+        }
+        return cluster.get_client(MEMBER, task), update, parent
+
+    for task, seed in zip(tasks, (1, 2), strict=True):
+        if seed == 2:
+            assert_refused(*create_submission(task, 1))
+        client, update, parent = create_submission(task, seed)
+        client.submit_update(update, parent=parent, timeout=TIMEOUT)
+
+
+def train_with_sgd(start, order_seed):
+    """Each of an epoch's 32 steps has the loss `|values - example|^2 / 2` and the learning rate 1e-4."""
+    generator, update = np.random.default_rng(1), {}
+    for name, values in start.items():
+        examples = generator.standard_normal((32, *values.shape), np.float32)
+        for example in np.random.default_rng(order_seed).permutation(examples):
+            values = values - np.float32(1e-4) * (values - example)
+        update[name] = values
+    return update
+
+
+@pytest.mark.parametrize("privacy", PRIVACIES)
+def test_integration_with_sgd_continues_after_a_rollback(create_cluster, privacy):
+    """Every order of the examples gives the same direction, and so does a second epoch."""
+    cluster = create_cluster(aggregation={"privacy": privacy})
+    client = cluster.get_client(MEMBER)
+    parent = client.get_model()
+    client.submit_update(train_with_sgd(parent.tensors, 1), parent=parent, timeout=TIMEOUT)
+    cluster.run_round(cluster.members[1:])
+    execute_proposal(cluster, "--rollback", 0)
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
+        number = participant.join().next_round
+        with pytest.raises(RepeatedUpdateError):
+            participant.complete_round(number, update := train_with_sgd(parent.tensors, 2))
+        for member in cluster.members[1:]:
+            other = cluster.create_update(member, number, parent)
+            cluster.get_client(member).submit_update(other, parent=parent, timeout=TIMEOUT)
+        model = participant.complete_round(number, update := train_with_sgd(update, 3))
+    assert MEMBER in [item.member for item in model.manifest.inputs]
+    saved = client.open_update(number) if privacy == "masked" else client.get_update(number, MEMBER)
+    actual, expected = (
+        flatten_tensors(item) - flatten_tensors(parent.tensors) for item in (saved.tensors, update)
+    )
+    error = np.linalg.norm(actual - expected) / np.linalg.norm(expected)
+    assert 0.5 < error < 0.65 if privacy == "masked" else error == 0
+    assert actual @ expected / (expected @ expected) == pytest.approx(1, abs=0.1)
