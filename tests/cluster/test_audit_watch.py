@@ -70,10 +70,11 @@ def test_wrong_model_of_three_aggregators_is_disputed_before_the_next_round_ends
         with run_faulty(cluster, behaviors.attest_wrong_model, cluster.list_names("aggregator")[:3]):
             wrong = cluster.run_round()
         following = ControlledRound(cluster)
-        following.submit_updates(MEMBERS[1:])
+        # A client's checks refuse a masked update once the dispute has committed.
+        following.submit_updates(MEMBERS[1:], skip_checks=True)
         assert wrong.fingerprint in wait_for_result(cluster, wrong.round_number, "disputed")
         assert member.get_round(following.number).state == "open"
-        following.submit_updates(MEMBERS[:1])
+        following.submit_updates(MEMBERS[:1], skip_checks=True)
         with caplog.at_level(logging.WARNING, "fedvault.client"):
             descendant = member.wait_for_model(following.number, TIMEOUT)
         assert [item.first_round for item in descendant.disputes] == [wrong.round_number]
