@@ -76,7 +76,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2300 Masks are the default](2300-masks-are-the-default.md) | Settings that cannot be masked are refused, never downgraded. Tests run masked unless a marker says why not. | Holds |
 | [2301 The masked demo in 24 GB](2301-the-masked-demo-in-24-gb.md) | A node's cache and idle buffers follow its share of the host's memory. | Holds |
 | [2320 The upload starts first](2320-the-upload-starts-first.md) | The projection, the approvals and the reservation run beside a masked upload, which leaves 4 round trips and 8 syncs. | Holds |
-| [2321 An inspector on standby](2321-an-inspector-on-standby.md) | The third inspector only stores the seeds. The kernels are within 1.5 times their limit. | Holds |
+| [2321 An inspector on standby](2321-an-inspector-on-standby.md) | The third inspector only stores the seeds. The kernels are within 1.5 times their limit. | Revised by [2521](2521-a-standby-uses-idle-cores.md) |
+| [2520 Masks by CBC decryption](2520-masks-by-cbc-decryption.md) | The streams take 28% less time with cryptography 51. The projection stays, and is the limit. | Holds |
+| [2521 A standby uses only idle cores](2521-a-standby-uses-idle-cores.md) | A standby's jobs come last, and an expansion that nobody awaits pauses. | Holds |
+| [2522 Worker machines of an inspector](2522-worker-machines-of-an-inspector.md) | Stateless workers ask for jobs under the inspector's own key. | Holds |
 | [2322 Large submissions in files](2322-large-submissions-in-files.md) | A client submits 2 GB with about 250 MB of memory. | Holds |
 | [2340 Transfers that continue](2340-transfers-that-continue.md) | The transport sends only a body's missing ranges, and large shards and downloads are kept in files, piece by piece. | Holds |
 | [2341 Duplicates on a slow link](2341-duplicates-on-a-slow-link.md) | Behind a slow proxy or gateway, a transfer is not hedged while the process's own backlog explains its time. | Holds |
