@@ -77,6 +77,11 @@ groups:
         for: 0m
         labels: {severity: warning}
         annotations: {summary: "An own storage node found its disk empty in the last day{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
+      - alert: FedvaultArchiveFault
+        expr: fedvault_problem{condition="archive_fault"}
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "An own storage node's archive is slow, or fails{{ with $labels.subject }}: {{ . }}{{ end }}. Run fedvault doctor."}
       - alert: FedvaultClockSkew
         expr: fedvault_problem{condition="clock_skew"}
         for: 10m

@@ -212,6 +212,13 @@ def _create_host_finding(warning: HostWarning) -> Finding:
     return Finding("host", "warning", warning.message, warning.fix)
 
 
+def _describe_archives(observation: Observation) -> str:
+    gauges = (probe.status.gauges for probe in observation.own_probes if probe.status)
+    if not (counts := [item["archived_shard_count"] for item in gauges if "archived_shard_count" in item]):
+        return "no own storage node that answers has an archive"
+    return f"the archives of {len(counts)} own storage nodes have {sum(counts):,.0f} shards"
+
+
 def _list_passed_checks(observation: Observation, findings: Sequence[Finding]) -> Iterator[Finding]:
     """Yield one finding for each check of the conditions that has no other."""
     probes, head, blobs = observation.probes, observation.head, observation.blobs
@@ -225,6 +232,7 @@ def _list_passed_checks(observation: Observation, findings: Sequence[Finding]) -
             for item in head.config.list_tasks()
         ),
         "storage": f"all {blobs.status.blob_count if blobs else 0:,} blobs have their shards",
+        "archive": _describe_archives(observation),
         "capacity": describe_forecast(observation.forecast),
     }
     reported = {finding.check for finding in findings}

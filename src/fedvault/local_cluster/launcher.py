@@ -13,6 +13,7 @@ from pathlib import Path
 
 from fedvault.errors import FedvaultError
 from fedvault.home.directory import Home
+from fedvault.local_cluster.archives import read_archive_environment
 from fedvault.local_cluster.directory import ClusterDirectory, Process
 from fedvault.local_cluster.emulation.namespaces import set_namespace
 from fedvault.runtime.logs import configure_logging
@@ -40,7 +41,7 @@ def _run_child(cluster: ClusterDirectory, process: Process, process_count: int, 
         data_directory = cluster.get_data_directory(process.name)
         run_service(
             ServiceOptions(
-                home, process.key_name, data_directory, process.address, process.machine_index, process_count
+                home, process.key_name, data_directory, process.address, process.machine_index, process_count, archive=read_archive_environment()
             )
         )
     except (FedvaultError, OSError) as error:

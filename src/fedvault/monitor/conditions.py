@@ -41,6 +41,7 @@ class Condition(Enum):
     STORAGE_ALMOST_FULL = "disk", "warning", 10, "An own storage node refuses updates, or has under 10% free"
     SHARDS_DAMAGED = "disk", "warning", 60, "An own storage node has missing or corrupt shards"
     STORAGE_DATA_LOST = "disk", "warning", 0, "An own storage node found its disk empty in the last day"
+    ARCHIVE_FAULT = "archive", "warning", 10, "An own storage node's archive is slow, or fails"
     CLOCK_SKEW = "clock", "warning", 10, "An own clock is over 2 s from the validators' median"
     PEER_DOWN = "reachability", "warning", 60, "Another member's server is not ready, or cannot write"
     TOO_FEW_NODES = "reachability", "error", 2, "Too few storage nodes can take a new blob"

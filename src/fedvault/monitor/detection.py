@@ -31,6 +31,7 @@ DETECTORS: dict[Callable[[Observation], Iterable[Finding]], tuple[Condition, ...
         Condition.SHARDS_DAMAGED,
         Condition.STORAGE_DATA_LOST,
     ),
+    server_detectors.detect_archive_faults: (Condition.ARCHIVE_FAULT,),
     server_detectors.detect_clock_skew: (Condition.CLOCK_SKEW,),
     server_detectors.detect_peer_failures: (
         Condition.PEER_DOWN,

@@ -15,6 +15,7 @@ from fedvault.network.pool import UnexpectedServerKeyError
 from fedvault.remote.head_cache import BOOTSTRAP_ADVICE
 from fedvault.remote.status_probes import Probe
 from fedvault.runtime.text import format_duration, join_names
+from fedvault.services.archive_faults import ArchiveFault
 
 MAX_CLOCK_OFFSET_SECONDS = 2.0
 MAX_LAG_BLOCKS = 20
@@ -194,6 +195,16 @@ def detect_disk_problems(observation: Observation) -> Iterator[Finding]:
             yield Condition.STORAGE_DATA_LOST.create_finding(name, message, fix)
 
 
+def detect_archive_faults(observation: Observation) -> Iterator[Finding]:
+    observation.require_access()
+    for probe in observation.own_probes:
+        name, gauges = probe.server.name, probe.status.gauges if probe.status else {}
+        if faults := [fault for fault in ArchiveFault if gauges.get(fault.gauge_name)]:
+            message = f"the archive of {name} {', and '.join(fault.description for fault in faults)}"
+            fix = ". ".join(fault.fix for fault in faults)
+            yield Condition.ARCHIVE_FAULT.create_finding(name, message, fix)
+
+
 def detect_clock_skew(observation: Observation) -> Iterator[Finding]:
     median = observation.require_value(observation.clock_offset)
     offsets = {"this machine": -median}
@@ -273,7 +284,7 @@ def _detect_aggregator_shortage(observation: Observation, config: Config) -> Ite
 
 def detect_filling_store(observation: Observation) -> Iterator[Finding]:
     if (forecast := observation.require_value(observation.forecast, "forecast")).is_imminent:
-        fix = "Have the members enlarge their disks or add nodes; see 'The forecast' in docs/storage.md"
+        fix = "Have the members add disks, nodes or archives; see 'The forecast' in docs/storage.md"
         if observation.head.config.storage.node_capacity_bytes is not None:
             fix += ". `storage.node_capacity_bytes` also limits each node"
         yield Condition.STORE_FILLING_UP.create_finding(None, describe_forecast(forecast), fix)

@@ -21,6 +21,7 @@ from fedvault.network.shared_port import PortClaim
 from fedvault.remote.ledger_client import CONFIRMATION_SECONDS, LedgerClient
 from fedvault.runtime.locks import lock_directory
 from fedvault.runtime.tasks import ConditionWaiters, cancel_tasks, compute_tick_delay
+from fedvault.services.archive_settings import ArchiveSettings
 from fedvault.services.disk_check import DiskCheck
 from fedvault.services.gateways import DEFAULT_GATEWAY_MBIT, LedgerView, create_gateway, format_gateway_rank
 from fedvault.services.owner_marker import DirectoryOwner, check_marker, write_marker
@@ -54,6 +55,8 @@ class ServiceOptions:
     process_count: int = 1
     # The quota of each member that uses this server as a gateway. With 0, the server is none.
     gateway_mbit: float = DEFAULT_GATEWAY_MBIT
+    # Only a storage node uses it.
+    archive: ArchiveSettings | None = None
 
     @property
     def directory_owner(self) -> DirectoryOwner:

@@ -2,10 +2,11 @@
 
 from contextlib import nullcontext
 from pathlib import Path
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import click
 
+from fedvault.cli.archive_options import archive_options
 from fedvault.cli.model_options import base_model_option, load_pinned_model, model_options
 from fedvault.cli.options import (
     DIRECTORY,
@@ -16,6 +17,9 @@ from fedvault.cli.options import (
     timeout_option,
 )
 from fedvault.cli.output import format_records, print_result, show_progress
+
+if TYPE_CHECKING:
+    from fedvault.services.archive_settings import ArchiveSettings
 
 DEFAULT_MEMBER_COUNT = 4
 
@@ -80,17 +84,27 @@ def initialize_cluster(
 @click.option("--no-wait", is_flag=True, help="Return once the processes are spawned.")
 @timeout_option(300)
 @json_option
-def start_cluster(directory: Path, names: tuple[str, ...], no_wait: bool, timeout: float) -> None:
-    """Start all or the named processes, and wait until they are ready."""
+@archive_options
+def start_cluster(
+    directory: Path, names: tuple[str, ...], no_wait: bool, timeout: float, archive: "ArchiveSettings | None"
+) -> None:
+    """Start all or the named processes, and wait until they are ready.
+
+    The --archive options apply to the storage nodes that this command starts.
+    """
     from fedvault.local_cluster.control import start_processes
+    from fedvault.local_cluster.archives import create_archive_environment
     from fedvault.local_cluster.directory import ClusterDirectory
     from fedvault.local_cluster.membership import update_processes
 
+    if archive:
+        archive.load_credentials()
+    environment = create_archive_environment(archive) if archive else None
     local_cluster = ClusterDirectory(directory)
     update_processes(local_cluster)
     with show_progress("Ready processes") as report:
         started = start_processes(
-            local_cluster, names, wait=not no_wait, timeout=timeout, report_progress=report
+            local_cluster, names, wait=not no_wait, timeout=timeout, environment=environment, report_progress=report
         )
     running = [item.name for item in local_cluster.select_processes(names) if item.name not in started]
     text = f"{'Started' if no_wait else 'Ready'}: {len(started)} process(es)"

@@ -7,7 +7,7 @@ unfinished task continues now, so a pause neither improves it nor ends its alert
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from statistics import fmean, median
@@ -56,6 +56,7 @@ class StorageForecast(msgspec.Struct, frozen=True):
 
     `remaining_seconds` is None if all tasks finish before then. `full_rounds` has the first round that does
     not fit, for each task that is then unfinished. `is_imminent` raises the condition `store_filling_up`.
+    `is_archived` means that enough nodes move old shards to archives for the store never to be full.
     """
 
     room_bytes: int
@@ -63,6 +64,7 @@ class StorageForecast(msgspec.Struct, frozen=True):
     remaining_seconds: float | None = None
     full_rounds: dict[str, int] = {}
     is_imminent: bool = False
+    is_archived: bool = False
 
 
 def estimate_demand(head: Head, usage: Sequence[RoundUsage]) -> TaskDemand | None:
@@ -119,6 +121,14 @@ def read_node_rooms(config: Config, probes: Iterable[Probe]) -> dict[int, float]
     }
 
 
+def find_archiving_nodes(config: Config, probes: Iterable[Probe]) -> set[int]:
+    """Return the nodes that claim a working archive, which keeps half of their room free."""
+    names = {
+        probe.server.name for probe in probes if probe.status and probe.status.gauges.get("is_archiving")
+    }
+    return {node_id for node_id, node in config.nodes.items() if node.name in names}
+
+
 def _compute_fill_seconds(demands: Sequence[TaskDemand], room_bytes: float) -> float | None:
     """Return when the tasks have added `room_bytes`, or None if they all finish before."""
     running = sorted(demands, key=lambda item: item.round_count * item.round_seconds)
@@ -132,13 +142,21 @@ def _compute_fill_seconds(demands: Sequence[TaskDemand], room_bytes: float) -> f
 
 
 def compute_forecast(
-    config: Config, node_rooms: Mapping[int, float], demands: Sequence[TaskDemand]
+    config: Config,
+    node_rooms: Mapping[int, float],
+    demands: Sequence[TaskDemand],
+    archiving_nodes: Collection[int] = (),
 ) -> StorageForecast | None:
     """Return None if the nodes of `node_rooms` could not hold a blob even with empty disks."""
     if not has_enough_slots(config, list(node_rooms)):
         return None
     room_bytes = compute_store_room(config, node_rooms)
     bytes_per_day = sum(item.round_bytes / item.round_seconds for item in demands) * SECONDS_PER_DAY
+    if unlimited := dict.fromkeys(node_rooms.keys() & archiving_nodes, MAX_CLAIMED_BYTES):
+        archived_bytes = compute_store_room(config, {**node_rooms, **unlimited})
+        if archived_bytes >= MAX_CLAIMED_BYTES:
+            return StorageForecast(round(room_bytes), round(bytes_per_day), is_archived=True)
+        room_bytes = archived_bytes
     seconds = _compute_fill_seconds(demands, room_bytes + sum(item.stored_bytes for item in demands))
     if seconds is None:
         return StorageForecast(round(room_bytes), round(bytes_per_day))
@@ -159,6 +177,8 @@ def describe_forecast(forecast: StorageForecast | None) -> str:
     if forecast is None:
         return TOO_FEW_REPORTS_MESSAGE
     room = f"the store has room for {decimal(forecast.room_bytes)}"
+    if forecast.is_archived:
+        return f"{room} on its disks, and old shards move to archives"
     if forecast.remaining_seconds is None:
         return f"{room}, which suffices for all planned rounds"
     rounds = ", ".join(
@@ -192,10 +212,11 @@ class DemandReader:
 
 
 async def forecast_storage(
-    config: Config, probes: Iterable[Probe], demands: Sequence[TaskDemand]
+    config: Config, probes: Sequence[Probe], demands: Sequence[TaskDemand]
 ) -> StorageForecast | None:
     """`probes` must have checked the disks."""
-    return await asyncio.to_thread(compute_forecast, config, read_node_rooms(config, probes), demands)
+    rooms, archiving_nodes = read_node_rooms(config, probes), find_archiving_nodes(config, probes)
+    return await asyncio.to_thread(compute_forecast, config, rooms, demands, archiving_nodes)
 
 
 async def fetch_forecast(session: Session) -> StorageForecast | None:

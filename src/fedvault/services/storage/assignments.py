@@ -33,8 +33,8 @@ sqlite3.register_adapter(TaskRound, partial(format_round_id, width=16))
 Position: TypeAlias = tuple[RoundId, str]
 FIRST_POSITION: Position = (-1, "")
 
-_KEY_COLUMNS = "round, root, shard_index, generation"
-_KEY = "round = ? AND root = ? AND shard_index = ? AND generation = ?"
+KEY_COLUMNS = "round, root, shard_index, generation"
+KEY_CLAUSE = "round = ? AND root = ? AND shard_index = ? AND generation = ?"
 _TOTAL_TRIGGERS = "".join(
     f"CREATE TRIGGER {table}_{event} AFTER {event} ON {table} BEGIN UPDATE totals"
     f" SET {table}_count = {table}_count {sign} 1, {table}_bytes = {table}_bytes {sign} {row}.size; END;"
@@ -112,15 +112,15 @@ def format_property_name(prefix: str, position: Position) -> str:
     return f"{prefix}/{format_round_id(position[0])}/{position[1]}"
 
 
-def _decode_round(column: int | str) -> RoundId:
+def decode_round(column: int | str) -> RoundId:
     try:
         return parse_round_id(str(column))
     except ValueError as error:
         raise sqlite3.DatabaseError(f"a row is corrupt: {error}") from error
 
 
-def _decode_key(columns: Sequence[Any]) -> ShardKey:
-    return ShardKey(_decode_round(columns[0]), *columns[1:])
+def decode_key(columns: Sequence[Any]) -> ShardKey:
+    return ShardKey(decode_round(columns[0]), *columns[1:])
 
 
 def _decode_entry(data: bytes) -> BlobEntry:
@@ -167,7 +167,7 @@ class AssignmentDatabase(DatabaseFile):
     def get_totals(self) -> Totals:
         return Totals(*self.execute("SELECT * FROM totals").fetchone())
 
-    def _select_assignments(self, clause: str, *parameters: Any) -> list[Assignment]:
+    def select_assignments(self, clause: str, *parameters: Any) -> list[Assignment]:
         query = f"SELECT entry, shard_index, is_damaged, redundancy, retry_at FROM assigned WHERE {clause}"
         return [
             Assignment(_decode_entry(entry), shard_index, bool(is_damaged), redundancy, retry_at)
@@ -175,45 +175,45 @@ class AssignmentDatabase(DatabaseFile):
         ]
 
     def find_assignment(self, position: Position) -> Assignment | None:
-        return next(iter(self._select_assignments("round = ? AND member = ?", *position)), None)
+        return next(iter(self.select_assignments("round = ? AND member = ?", *position)), None)
 
     def find_damaged(self, position: Position) -> Assignment | None:
         assignment = self.find_assignment(position)
         return assignment if assignment and assignment.is_damaged else None
 
     def list_assignments(self, after: Position, limit: int = PAGE_SIZE) -> list[Assignment]:
-        return self._select_assignments(
+        return self.select_assignments(
             "(round, member) > (?, ?) ORDER BY round, member LIMIT ?", *after, limit
         )
 
     def list_damaged_assignments(self, after: Position) -> list[Assignment]:
         # The first term selects the partial index, and the second lets SQLite seek in it.
         clause = "is_damaged AND is_damaged = 1 AND (round, member) > (?, ?) ORDER BY round, member LIMIT ?"
-        return self._select_assignments(clause, *after, PAGE_SIZE)
+        return self.select_assignments(clause, *after, PAGE_SIZE)
 
     def list_latest_damaged(self) -> list[Assignment]:
         """Return the last page of the damaged assignments."""
         clause = "is_damaged AND is_damaged = 1 ORDER BY round DESC, member DESC LIMIT ?"
-        return self._select_assignments(clause, PAGE_SIZE)
+        return self.select_assignments(clause, PAGE_SIZE)
 
     def list_round_range(self, first_round: RoundId, end_round: RoundId) -> list[Assignment]:
-        return self._select_assignments("round >= ? AND round < ?", first_round, end_round)
+        return self.select_assignments("round >= ? AND round < ?", first_round, end_round)
 
     def list_repair_queue(self, after: Assignment | None, limit: int = PAGE_SIZE) -> list[Assignment]:
         """Return the next page of the blobs that need repair, those with the least redundancy first."""
-        return self._select_assignments(
+        return self.select_assignments(
             "redundancy IS NOT NULL AND (redundancy, round, member) > (?, ?, ?)"
             " ORDER BY redundancy, round, member LIMIT ?",
             *((after.redundancy, *after.position) if after else (-NEVER, *FIRST_POSITION)),
             limit,
         )
 
-    def _select_positions(self, query: str, limit: int) -> list[Position]:
-        return [(_decode_round(column), member) for column, member in self.execute(query, (limit,))]
+    def select_positions(self, query: str, limit: int) -> list[Position]:
+        return [(decode_round(column), member) for column, member in self.execute(query, (limit,))]
 
     def list_damaged(self, limit: int) -> list[Position]:
         query = "SELECT round, member FROM assigned INDEXED BY damaged WHERE is_damaged LIMIT ?"
-        return self._select_positions(query, limit)
+        return self.select_positions(query, limit)
 
     def count_damaged(self) -> int:
         query = "SELECT count(*) FROM assigned INDEXED BY damaged WHERE is_damaged"
@@ -221,7 +221,7 @@ class AssignmentDatabase(DatabaseFile):
 
     def list_invalid(self, limit: int) -> list[Position]:
         query = f"SELECT round, member FROM assigned WHERE retry_at = {NEVER} LIMIT ?"
-        return self._select_positions(query, limit)
+        return self.select_positions(query, limit)
 
     def put_assignment(self, assignment: Assignment) -> None:
         self.execute(
@@ -242,9 +242,9 @@ class AssignmentDatabase(DatabaseFile):
         self.execute("DELETE FROM assigned WHERE round = ? AND member = ?", position)
 
     def _select_unassigned(self, clause: str, *parameters: Any) -> list[UnassignedShard]:
-        query = f"SELECT {_KEY_COLUMNS}, entry FROM unassigned WHERE {clause}"
+        query = f"SELECT {KEY_COLUMNS}, entry FROM unassigned WHERE {clause}"
         return [
-            UnassignedShard(_decode_key(key), entry and _decode_entry(entry))
+            UnassignedShard(decode_key(key), entry and _decode_entry(entry))
             for *key, entry in self.execute(query, parameters)
         ]
 
@@ -275,12 +275,13 @@ class AssignmentDatabase(DatabaseFile):
 
     def list_sender_shards(self, sender: str, first_round: RoundId) -> list[tuple[ShardKey, int]]:
         """Return the key and size of each file that counts against the limit of `sender`."""
-        query = f"SELECT {_KEY_COLUMNS}, size FROM unassigned WHERE sender = ? AND round >= ?"
-        return [(_decode_key(key), size) for *key, size in self.execute(query, (sender, first_round))]
+        query = f"SELECT {KEY_COLUMNS}, size FROM unassigned WHERE sender = ? AND round >= ?"
+        return [(decode_key(key), size) for *key, size in self.execute(query, (sender, first_round))]
 
     def count_sender_shards(self, key: ShardKey) -> int:
         """Return the number of files from the sender of the file `key`, or 0 if it has no sender."""
-        query = f"SELECT count(*) FROM unassigned WHERE sender = (SELECT sender FROM unassigned WHERE {_KEY})"
+        sender = f"SELECT sender FROM unassigned WHERE {KEY_CLAUSE}"
+        query = f"SELECT count(*) FROM unassigned WHERE sender = ({sender})"
         return int(self.execute(query, key).fetchone()[0])
 
     def add_unassigned(self, key: ShardKey, size: int, sender: str | None, check_at: float) -> None:
@@ -289,7 +290,9 @@ class AssignmentDatabase(DatabaseFile):
 
     def replace_sender(self, key: ShardKey, sender: str) -> None:
         """Count the file against the limits of `sender` instead. A file without a sender gets none."""
-        self.execute(f"UPDATE unassigned SET sender = ? WHERE sender IS NOT NULL AND {_KEY}", (sender, *key))
+        self.execute(
+            f"UPDATE unassigned SET sender = ? WHERE sender IS NOT NULL AND {KEY_CLAUSE}", (sender, *key)
+        )
 
     def put_unassigned_entry(self, entry: BlobEntry) -> None:
         """Record the blob's new entry with its files. After a move, that also makes them due for a check."""
@@ -309,7 +312,7 @@ class AssignmentDatabase(DatabaseFile):
         self.execute(f"UPDATE unassigned SET check_at = 0 WHERE check_at > 0 AND check_at < {NEVER}")
 
     def postpone_unassigned(self, key: ShardKey, check_at: float) -> None:
-        self.execute(f"UPDATE unassigned SET check_at = ? WHERE {_KEY}", (check_at, *key))
+        self.execute(f"UPDATE unassigned SET check_at = ? WHERE {KEY_CLAUSE}", (check_at, *key))
 
     def delete_unassigned(self, key: ShardKey) -> None:
-        self.execute(f"DELETE FROM unassigned WHERE {_KEY}", key)
+        self.execute(f"DELETE FROM unassigned WHERE {KEY_CLAUSE}", key)

@@ -41,6 +41,11 @@ def add_checksum(connection: sqlite3.Connection) -> None:
         connection.execute(f"CREATE TABLE checksum AS SELECT {_compute_checksum(connection)} AS value")
 
 
+def format_checksum_update(connection: sqlite3.Connection) -> str:
+    """Return the statement that stores the checksum of the current contents, after a change of the schema."""
+    return f"UPDATE checksum SET value = {_compute_checksum(connection)}"
+
+
 def maintain_checksum(connection: sqlite3.Connection) -> None:
     """Let each later statement of `connection` update the checksum."""
     connection.create_function("row_checksum", -1, _compute_row_checksum, deterministic=True)

@@ -10,7 +10,12 @@ from typing import Any, TypeVar
 
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.runtime.files import create_empty_file
-from fedvault.services.storage.database_checksum import add_checksum, maintain_checksum, verify_database
+from fedvault.services.storage.database_checksum import (
+    add_checksum,
+    format_checksum_update,
+    maintain_checksum,
+    verify_database,
+)
 
 T = TypeVar("T")
 
@@ -165,6 +170,17 @@ class DatabaseFile:
         finally:
             self._statements.clear()
             self._connection.rollback()
+
+    def has_table(self, name: str) -> bool:
+        return bool(self.execute("SELECT 1 FROM sqlite_master WHERE name = ?", (name,)).fetchone())
+
+    def extend_schema(self, statements: Sequence[str]) -> None:
+        """Add tables and triggers atomically. Call it directly after the constructor's verification."""
+        with self.open_transaction():
+            for statement in statements:
+                self.execute(statement)
+            self.execute(format_checksum_update(self._connection))
+        maintain_checksum(self._connection)
 
     def compute_required_bytes(self) -> int:
         """Return the disk space that `check_writes` needs: for a database in memory, its file and its log."""

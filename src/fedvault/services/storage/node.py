@@ -24,7 +24,8 @@ from fedvault.remote.transfers import Transfers
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.loop import stop_process
 from fedvault.runtime.tasks import run_with_timeout, wait_uninterrupted
-from fedvault.services.storage.assignments import Position, get_position
+from fedvault.services.storage.archive.shard_archive import ShardArchive
+from fedvault.services.storage.assignments import Assignment, Position, get_position
 from fedvault.services.storage.cache import ShardCache
 from fedvault.services.storage.follower import LedgerFollower
 from fedvault.services.storage.ingest.shard_drafts import ShardDraft, ShardImage
@@ -35,6 +36,7 @@ from fedvault.services.storage.shard_files import (
     DamagedShardError,
     ShardFiles,
     ShardKey,
+    ShardSource,
     UnusableShardError,
 )
 from fedvault.shards.geometry import Geometry
@@ -68,9 +70,10 @@ class NodeContext:
         load_keys: Callable[[], Sequence[SigningKey]] = tuple,
         bootstrap_path: Path | None = None,
         memory_share: int = sys.maxsize,
+        archive: ShardArchive | None = None,
     ) -> None:
         self.organization, self.key, self.replica, self.files = organization, key, replica, files
-        self.start_task = start_task
+        self.start_task, self.archive = start_task, archive
         self.genesis, self.database = replica.genesis, replica.database
         self.consortium_id = self.genesis.consortium_id
         self.pool = ConnectionPool(key, load_keys=load_keys)
@@ -85,11 +88,11 @@ class NodeContext:
         self.follower = LedgerFollower(self.ledger, replica)
         self.cache = ShardCache(memory_share)
         self.pacer = Pacer(replica, organization)
-        self.quota = DiskQuota(replica, files)
+        self.quota = DiskQuota(replica, files, archive)
         # In the pool of `files`, the buffers of reads would evict those of the next round.
         self.window_buffers = BufferPool(min(MAX_IDLE_WINDOW_BYTES, memory_share))
         self.repair_needed, self.is_inventory_complete = asyncio.Event(), asyncio.Event()
-        # Shards that are being received or written, which the collector must not touch.
+        # Shards that are being received, written or archived, which the collector must not touch.
         self.incoming: Counter[ShardKey] = Counter()
         self.counters: Counter[str] = Counter()
         # Whether the validators have declared this node lost, and it has stopped waiting for the moves.
@@ -106,6 +109,17 @@ class NodeContext:
     def can_repair_in_place(self) -> bool:
         """A lost node leaves its shards to the moves, until its reinstatement is due."""
         return self.replica.config.nodes[self.node_id].state != "lost" or self.is_reinstatement_due
+
+    def can_restore(self, assignment: Assignment) -> bool:
+        """A shard that the archive may have is not rebuilt."""
+        return self.can_repair_in_place and not (self.archive and self.archive.is_unlisted(assignment))
+
+    def get_stored_size(self, key: ShardKey) -> int | None:
+        """Return the size of the shard's file, on the disk or in the archive."""
+        return (self.archive or self.files).get_size(key)
+
+    def is_archived(self, key: ShardKey) -> bool:
+        return self.archive is not None and self.archive.is_archived(key)
 
     @property
     def has_unwritable_shards(self) -> bool:
@@ -140,7 +154,7 @@ class NodeContext:
     async def fetch_entry(self, ledger: LedgerClient, head: Head, key: ShardKey) -> BlobEntry | None:
         """Return the validators' entry, no older than `head`, of the blob whose shard the file `key` is."""
         try:
-            members = [(await asyncio.to_thread(self.files.read_metadata, key))[1].header.member]
+            members = [(await self.read_metadata(key))[1].header.member]
         except DamagedShardError:
             members = [MODEL_MEMBER, *head.config.members_by_name]
         for member in members:
@@ -191,22 +205,40 @@ class NodeContext:
         self.counters["written_bytes"] += Geometry(header).shard_bytes
         return shard
 
-    async def _read_file(self, blob: Blob, key: ShardKey, read: Callable[[], T]) -> T:
+    async def _run_read(self, key: ShardKey, read: Callable[[ShardSource], T], byte_count: int) -> T:
+        if not self.is_archived(key):
+            try:
+                return await asyncio.to_thread(read, self.files)
+            except DamagedShardError:
+                # The file may have moved meanwhile.
+                if not self.is_archived(key):
+                    raise
+        assert self.archive is not None
+        return await self.archive.read_object(key, read, byte_count)
+
+    async def read_metadata(self, key: ShardKey) -> tuple[bytes, Blob]:
+        """Return the consortium id and the blob in the file's header. Raise DamagedShardError."""
+        return await self._run_read(key, lambda source: source.read_metadata(key), 0)
+
+    async def _read_file(
+        self, blob: Blob, key: ShardKey, stripes: range, read: Callable[[ShardSource], T]
+    ) -> T:
+        geometry = Geometry(blob.header)
         try:
-            return await asyncio.to_thread(read)
+            return await self._run_read(key, read, geometry.table_bytes + len(stripes) * geometry.chunk_bytes)
         except UnusableShardError as error:
             self.mark_damaged(get_position(blob.header), key, str(error))
             raise
 
     async def read_shard(self, blob: Blob, key: ShardKey, stripes: range) -> VerifiedShard:
-        """Return the chunks from disk. A damaged shard is queued for repair."""
-        return await self._read_file(blob, key, lambda: self.files.read(blob, key, stripes))
+        """Return the chunks from the disk or the archive. A damaged shard is queued for repair."""
+        return await self._read_file(blob, key, stripes, lambda source: source.read(blob, key, stripes))
 
     async def read_chunks(self, table: VerifiedTable, key: ShardKey, stripes: range) -> VerifiedShard:
         """Like `read_shard`, but the file's header and table are not read again."""
         buffers = self.window_buffers
         return await self._read_file(
-            table.blob, key, lambda: self.files.read_chunks(table, key, stripes, buffers)
+            table.blob, key, stripes, lambda source: source.read_chunks(table, key, stripes, buffers)
         )
 
     async def read_windows(self, blob: Blob, key: ShardKey, stripes: range) -> AsyncIterator[VerifiedShard]:
@@ -238,5 +270,5 @@ class NodeContext:
         """Like `read_shard`, but only a missing or truncated file is detected."""
         buffers = self.window_buffers
         return await self._read_file(
-            blob, key, lambda: self.files.read_unverified(blob, key, stripes, buffers)
+            blob, key, stripes, lambda source: source.read_unverified(blob, key, stripes, buffers)
         )

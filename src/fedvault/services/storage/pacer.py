@@ -17,11 +17,17 @@ from fedvault.services.storage.replica import LedgerReplica
 
 # `audit` is any read by a member or an auditor that the round does not need. `restoration` is the rebuild of
 # a shard that stays with its holder.
-WorkClass: TypeAlias = Literal["repair", "restoration", "audit", "maintenance"]
+WorkClass: TypeAlias = Literal["repair", "restoration", "audit", "maintenance", "archive"]
 
 # The part of the node's rate that each class gets during round traffic. A larger one would lengthen a
 # transfer that fills the link by more than 15%.
-SHARES: dict[WorkClass, float] = {"repair": 0.08, "restoration": 0.08, "audit": 0.1, "maintenance": 0.02}
+SHARES: dict[WorkClass, float] = {
+    "repair": 0.08,
+    "restoration": 0.08,
+    "audit": 0.1,
+    "maintenance": 0.02,
+    "archive": 0.02,
+}
 # A class may use this much of its unused share at once. For audits it is a shard, so one read never waits.
 BURST_SECONDS: dict[WorkClass, float] = dict.fromkeys(SHARES, 0.0) | {"audit": 2.0}
 # Round traffic that never stops must not starve these classes, so each second of waiting costs one of credit.

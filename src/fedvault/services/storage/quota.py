@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from collections import defaultdict
 from functools import lru_cache
 from pathlib import Path
@@ -14,6 +15,7 @@ from fedvault.errors import UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, PayloadShape
 from fedvault.formats.config import StorageParameters
 from fedvault.ledger.storage.placement import count_by_owner
+from fedvault.services.storage.archive.shard_archive import ShardArchive
 from fedvault.services.storage.replica import LedgerReplica
 from fedvault.services.storage.shard_files import ShardFiles
 from fedvault.shards.file_layout import compute_file_size
@@ -26,6 +28,9 @@ DATABASE_RESERVE_BYTES = 16 * 2**20
 # The free space assumed for a filesystem that reports no size. A write that does not fit is still refused as
 # no_capacity.
 UNKNOWN_FREE_BYTES = 2**50
+# Above this part of the room for updates, repair waits for the archive's moves, so that updates still fit.
+MAX_BACKLOG_USAGE = 0.75
+BACKLOG_WAIT_SECONDS, BACKLOG_POLL_SECONDS = 5.0, 0.05
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -80,11 +85,14 @@ def compute_disk_id(device: int) -> int:
 class DiskQuota:
     """A storage node's account of its used and reserved space.
 
-    A shard counts as used from the moment that it is admitted.
+    A shard counts as used from the moment that it is admitted. With an archive, it counts only while it
+    is on the disk, because the assigned shards need not fit there.
     """
 
-    def __init__(self, replica: LedgerReplica, files: ShardFiles) -> None:
-        self._replica, self._files = replica, files
+    def __init__(
+        self, replica: LedgerReplica, files: ShardFiles, archive: ShardArchive | None = None
+    ) -> None:
+        self._replica, self._files, self._archive = replica, files, archive
         self.trash_bytes = 0
 
     def compute_max_file_bytes(self, purpose: Purpose) -> int:
@@ -102,6 +110,9 @@ class DiskQuota:
         """Return the used and the free bytes."""
         totals = self._replica.database.get_totals()
         used_bytes = totals.assigned_bytes + totals.unassigned_bytes + self.trash_bytes
+        if self._archive:
+            archived = self._archive.index.get_totals()
+            used_bytes += archived.local_bytes - totals.assigned_bytes - archived.spare_bytes
         free_bytes = self._get_disk_free_bytes() - DATABASE_RESERVE_BYTES
         if (capacity := self._replica.config.storage.node_capacity_bytes) is not None:
             free_bytes = min(free_bytes, capacity - used_bytes)
@@ -134,6 +145,20 @@ class DiskQuota:
     def has_capacity(self, size: int, purpose: Purpose) -> bool:
         return size <= self._compute_room(*self.get_usage(), purpose)
 
+    def compute_usage_fraction(self) -> float:
+        """Return the part of the room for updates that shards take, with the trash emptied."""
+        used_bytes, free_bytes = self.get_usage()
+        room_bytes = used_bytes + self._compute_room(used_bytes, free_bytes, "update")
+        return (used_bytes - self.trash_bytes) / room_bytes if room_bytes > 0 else 1.0
+
+    async def _wait_for_archive(self, archive: ShardArchive) -> None:
+        """A repair of years of shards can arrive faster than they move on."""
+        deadline = time.monotonic() + BACKLOG_WAIT_SECONDS
+        while archive.has_backlog and self.compute_usage_fraction() > MAX_BACKLOG_USAGE:
+            if time.monotonic() > deadline:
+                raise UnavailableError("the node must first move shards to its archive", "no_capacity")
+            await asyncio.sleep(BACKLOG_POLL_SECONDS)
+
     def get_room_gauges(self) -> dict[str, float]:
         """Return the bytes that updates may still take, with the trash emptied.
 
@@ -159,6 +184,8 @@ class DiskQuota:
 
     async def check_capacity(self, size: int, purpose: Purpose) -> None:
         """Raise UnavailableError unless `size` more bytes fit, with the trash emptied if need be."""
+        if self._archive and purpose == "repair":
+            await self._wait_for_archive(self._archive)
         if self.has_capacity(size, purpose):
             return
         if self.trash_bytes:

@@ -18,6 +18,8 @@ from fedvault.runtime.log_writer import is_log_failing
 from fedvault.runtime.tasks import sleep_until_tick, wait_at_most
 from fedvault.services.access_log import check_log
 from fedvault.services.storage.adoption import DATA_LOSS_PROPERTY
+from fedvault.services.storage.archive.checks import ArchiveChecks
+from fedvault.services.storage.archive.mover import Mover
 from fedvault.services.storage.database_file import is_corruption
 from fedvault.services.storage.ingest.forwarder import Forwarder
 from fedvault.services.storage.ingest.partial_uploads import PartialUploads
@@ -112,8 +114,18 @@ class StorageServer:
             self._challenger.check_parity,
             self._own_state.update_state,
             self._trim_buffers,
+            *self._list_archive_steps(),
         ):
             self._node.start_task(repeat_step(step))
+
+    def _list_archive_steps(self) -> list[Callable[[], Awaitable[None]]]:
+        if (archive := self._node.archive) is None:
+            return []
+        archive.index.limit_unlisted_records(self._node.replica.state.record_count)
+        if not archive.is_attached:
+            return []
+        checks = ArchiveChecks(self._node, archive, lock := asyncio.Lock())
+        return [checks.probe_bucket, checks.list_bucket, Mover(self._node, archive, lock).move_shards]
 
     async def _trim_buffers(self) -> None:
         counters = self._node.counters
@@ -256,6 +268,10 @@ class StorageServer:
             gauges |= node.quota.get_room_gauges()
             if self._is_full():
                 gauges["is_full"] = 1
+            elif node.archive and node.archive.is_writable and not node.archive.list_faults():
+                gauges["is_archiving"] = 1
+        if node.archive:
+            gauges |= node.archive.get_gauges()
         if node.has_unwritable_shards:
             gauges["has_unwritable_shards"] = 1
         if node.has_stale_receipts:
@@ -281,15 +297,19 @@ class StorageServer:
         if node.replica.header.height < request.min_height:
             raise UnavailableError("the storage node is recovering")
         used_bytes, free_bytes = node.quota.get_usage()
+        shard_count, damaged_count = database.get_totals().assigned_count, database.count_damaged()
+        damaged = database.list_damaged(storage.MAX_LISTED_SHARDS)
+        if node.archive and node.archive.outage:
+            # A reader misses these shards too.
+            damaged_count = shard_count - node.archive.index.get_totals().local_count
+            damaged += node.archive.index.list_archived_positions(storage.MAX_LISTED_SHARDS - len(damaged))
         return storage.NodeReport(
-            shard_count=database.get_totals().assigned_count,
+            shard_count=shard_count,
             used_bytes=used_bytes,
             free_bytes=free_bytes,
             is_full=self._is_full(),
-            damaged_count=database.count_damaged(),
-            damaged=tuple(
-                storage.BlobName(*item) for item in database.list_damaged(storage.MAX_LISTED_SHARDS)
-            ),
+            damaged_count=damaged_count,
+            damaged=tuple(storage.BlobName(*item) for item in damaged),
             invalid=tuple(storage.BlobName(*item) for item in database.list_invalid(MAX_LISTED_INVALID)),
             repair_rate=self._repairer.jobs.get_rate(),
             suspected_nodes=tuple(self._challenger.suspects),

@@ -21,6 +21,7 @@ from fedvault.services.lifecycle import (
 )
 from fedvault.services.owner_marker import ForeignDirectoryError
 from fedvault.services.storage.adoption import adopt_directory, check_mounted
+from fedvault.services.storage.archive.shard_archive import open_archive
 from fedvault.services.storage.assignments import FIRST_POSITION, MEMORY_PATH, Assignment, AssignmentDatabase
 from fedvault.services.storage.cache import compute_memory_share
 from fedvault.services.storage.database_file import discard_database, is_corruption
@@ -170,8 +171,10 @@ async def _serve(options: ServiceOptions, identity: ServerIdentity, node: NodeCo
 async def _run_once(options: ServiceOptions, database: AssignmentDatabase) -> None:
     """Return when the node's identity is outdated."""
     home, genesis, files = options.home, options.home.genesis, _open_files(options)
+    node_name = f"{home.name}-{options.key_name}"
+    archive = open_archive(options.archive, node_name, files, database)
     try:
-        replica = LedgerReplica(genesis, f"{home.name}-{options.key_name}", database, files.get_size)
+        replica = LedgerReplica(genesis, node_name, database, (archive or files).get_size)
     except ForeignDatabaseError as error:
         raise ForeignDirectoryError(
             options.data_directory, f"{error}, according to {DATABASE_FILE_NAME}"
@@ -188,6 +191,7 @@ async def _run_once(options: ServiceOptions, database: AssignmentDatabase) -> No
                 options.load_keys,
                 options.bootstrap_path,
                 compute_memory_share(options.process_count),
+                archive,
             )
             apply_trusted_epoch(home, node.ledger.verifier)
             await _serve(options, identity, node)

@@ -17,6 +17,7 @@ import re
 import secrets
 import struct
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -157,12 +158,86 @@ def _encode_head(
     return (header + table).ljust(compute_data_offset(Geometry(blob.header)), b"\0")
 
 
-class ShardFiles:
+def allocate_read_buffer(buffers: BufferPool, size: int) -> memoryview:
+    """A pooled buffer saves a page fault for every block."""
+    is_large = size >= MIN_POOLED_BYTES // 4
+    return buffers.allocate(max(size, MIN_POOLED_BYTES if is_large else 1))[:size]
+
+
+class ShardSource(ABC):
+    """Verified reads of shard files, which are on the disk or in the archive."""
+
+    def __init__(self, consortium_id: bytes, buffers: BufferPool) -> None:
+        self.consortium_id, self.buffers = consortium_id, buffers
+
+    @abstractmethod
+    def _read_ranges(
+        self, key: ShardKey, buffers: BufferPool, *ranges: tuple[int, int], is_in_trash: bool = False
+    ) -> tuple[int, list[memoryview]]:
+        """Return the file's size, and its bytes for each (start, end)."""
+
+    def read_metadata(self, key: ShardKey, *, is_in_trash: bool = False) -> tuple[bytes, Blob]:
+        """Return the consortium id and the blob that `key.shard_root` commits to; raise DamagedShardError."""
+        size, (header,) = self._read_ranges(key, self.buffers, (0, HEADER_BYTES), is_in_trash=is_in_trash)
+        metadata = header[_PREFIX.size :][: _PREFIX.unpack_from(header)[2]]
+        with contextlib.suppress(InvalidInputError, ShardHashError):
+            consortium_id, blob, _ = decode(metadata, tuple[Digest, Blob, Unsigned])
+            is_named = ShardKey.from_blob(blob, key.shard_index, key.generation) == key
+            if is_named and size == compute_file_size(blob.header):
+                table_range = (HEADER_BYTES, HEADER_BYTES + Geometry(blob.header).table_bytes)
+                _, (table,) = self._read_ranges(key, self.buffers, table_range, is_in_trash=is_in_trash)
+                verify_table(consortium_id, blob, bytes(table))
+                return consortium_id, blob
+        raise DamagedShardError(f"{key.file_name} has a corrupt header")
+
+    def read_fingerprint(self, blob: Blob, key: ShardKey, *, is_in_trash: bool = False) -> bytes | None:
+        """Return the fingerprint that the sender claimed, if the file has it. Raise DamagedShardError."""
+        _, (header,) = self._read_ranges(key, self.buffers, (0, HEADER_BYTES), is_in_trash=is_in_trash)
+        return _decode_fingerprint(blob, header)
+
+    def read(self, blob: Blob, key: ShardKey, stripes: range) -> VerifiedShard:
+        """Return the chunks of `stripes`, verified against `blob`.
+
+        A read that includes the last stripe also checks the padding. Raise DamagedShardError.
+        """
+        geometry, file_size = Geometry(blob.header), compute_file_size(blob.header)
+        data_offset, data_bytes = compute_data_offset(geometry), len(stripes) * geometry.chunk_bytes
+        start = data_offset + stripes.start * geometry.chunk_bytes
+        end = file_size if stripes.stop == geometry.stripe_count else start + data_bytes
+        size, (head, data) = self._read_ranges(key, self.buffers, (0, data_offset), (start, end))
+        table = bytes(head[HEADER_BYTES : HEADER_BYTES + geometry.table_bytes])
+        fingerprint = _decode_fingerprint(blob, head)
+        if (
+            size != file_size
+            or bytes(head) != _encode_head(self.consortium_id, blob, key.shard_index, table, fingerprint)
+            or bytes(data[data_bytes:]).strip(b"\0")
+        ):
+            raise DamagedShardError(f"{key.file_name} has a wrong size, header or padding")
+        with _report_corruption(key):
+            verified_table = verify_table(self.consortium_id, blob, table)
+            return verify_shard(verified_table, key.shard_index, stripes, data[:data_bytes])
+
+    def read_chunks(
+        self, table: VerifiedTable, key: ShardKey, stripes: range, buffers: BufferPool
+    ) -> VerifiedShard:
+        """Return the chunks of `stripes`, verified against `table`. Raise DamagedShardError."""
+        data = self.read_unverified(table.blob, key, stripes, buffers)
+        with _report_corruption(key):
+            return verify_shard(table, key.shard_index, stripes, data)
+
+    def read_unverified(self, blob: Blob, key: ShardKey, stripes: range, buffers: BufferPool) -> memoryview:
+        """Return the chunks of `stripes` for a reader that checks them. Raise DamagedShardError."""
+        geometry = Geometry(blob.header)
+        start = compute_data_offset(geometry) + stripes.start * geometry.chunk_bytes
+        _, (data,) = self._read_ranges(key, buffers, (start, start + len(stripes) * geometry.chunk_bytes))
+        return data
+
+
+class ShardFiles(ShardSource):
     def __init__(self, data_directory: Path, consortium_id: bytes, buffers: BufferPool) -> None:
+        super().__init__(consortium_id, buffers)
         self.directory = data_directory / "shards"
         self.trash_directory = data_directory / "trash"
-        self._consortium_id = consortium_id
-        self.buffers = buffers
         self._direct_flag = os.O_DIRECT
         self._temporary_suffix = f".{secrets.token_hex(8)}.tmp"
         self._durable_directories: set[Path] = set()
@@ -217,7 +292,7 @@ class ShardFiles:
     ) -> ShardImage:
         """Return an image whose `data` the caller fills. `read_fingerprint` returns `fingerprint`."""
         blob = table.blob
-        head = _encode_head(self._consortium_id, blob, shard_index, table.hashes, fingerprint)
+        head = _encode_head(self.consortium_id, blob, shard_index, table.hashes, fingerprint)
         contents = self.buffers.allocate(compute_file_size(blob.header))
         data_end = len(head) + Geometry(blob.header).shard_bytes
         contents[: len(head)] = head
@@ -240,7 +315,7 @@ class ShardFiles:
     ) -> TemporaryShard:
         """Like `create_image`, in a file that has the shard's whole space. Raise like `write`."""
         blob = table.blob
-        head = _encode_head(self._consortium_id, blob, shard_index, table.hashes, fingerprint)
+        head = _encode_head(self.consortium_id, blob, shard_index, table.hashes, fingerprint)
         path = self.get_path(ShardKey.from_blob(blob, shard_index, 0))
         path = path.with_name(secrets.token_hex(8) + self._temporary_suffix)
         file = TemporaryShard(table, shard_index, path, len(head), self.buffers)
@@ -344,7 +419,6 @@ class ShardFiles:
     def _read_ranges(
         self, key: ShardKey, buffers: BufferPool, *ranges: tuple[int, int], is_in_trash: bool = False
     ) -> tuple[int, list[memoryview]]:
-        """Return the file's size, and its bytes for each (start, end)."""
         parts = []
         try:
             descriptor = self._open(self._locate_file(key, is_in_trash), os.O_RDONLY)
@@ -352,9 +426,7 @@ class ShardFiles:
                 for start, end in ranges:
                     offset = start - start % BLOCK_BYTES
                     size = max(round_up(end, BLOCK_BYTES) - offset, BLOCK_BYTES)
-                    # A pooled buffer saves a page fault for every block.
-                    is_large = size >= MIN_POOLED_BYTES // 4
-                    buffer = buffers.allocate(max(size, MIN_POOLED_BYTES) if is_large else size)[:size]
+                    buffer = allocate_read_buffer(buffers, size)
                     read_bytes = 0
                     while offset + read_bytes < end:
                         count = self._transfer(
@@ -374,62 +446,6 @@ class ShardFiles:
             raise (DamagedShardError if error.errno in _DAMAGE_ERRNOS else UnusableShardError)(
                 message
             ) from None
-
-    def read_metadata(self, key: ShardKey, *, is_in_trash: bool = False) -> tuple[bytes, Blob]:
-        """Return the consortium id and the blob that `key.shard_root` commits to; raise DamagedShardError."""
-        size, (header,) = self._read_ranges(key, self.buffers, (0, HEADER_BYTES), is_in_trash=is_in_trash)
-        metadata = header[_PREFIX.size :][: _PREFIX.unpack_from(header)[2]]
-        with contextlib.suppress(InvalidInputError, ShardHashError):
-            consortium_id, blob, _ = decode(metadata, tuple[Digest, Blob, Unsigned])
-            is_named = ShardKey.from_blob(blob, key.shard_index, key.generation) == key
-            if is_named and size == compute_file_size(blob.header):
-                table_range = (HEADER_BYTES, HEADER_BYTES + Geometry(blob.header).table_bytes)
-                _, (table,) = self._read_ranges(key, self.buffers, table_range, is_in_trash=is_in_trash)
-                verify_table(consortium_id, blob, bytes(table))
-                return consortium_id, blob
-        raise DamagedShardError(f"{key.file_name} has a corrupt header")
-
-    def read_fingerprint(self, blob: Blob, key: ShardKey, *, is_in_trash: bool = False) -> bytes | None:
-        """Return the fingerprint that the sender claimed, if the file has it. Raise DamagedShardError."""
-        _, (header,) = self._read_ranges(key, self.buffers, (0, HEADER_BYTES), is_in_trash=is_in_trash)
-        return _decode_fingerprint(blob, header)
-
-    def read(self, blob: Blob, key: ShardKey, stripes: range) -> VerifiedShard:
-        """Return the chunks of `stripes`, verified against `blob`.
-
-        A read that includes the last stripe also checks the padding. Raise DamagedShardError.
-        """
-        geometry, file_size = Geometry(blob.header), compute_file_size(blob.header)
-        data_offset, data_bytes = compute_data_offset(geometry), len(stripes) * geometry.chunk_bytes
-        start = data_offset + stripes.start * geometry.chunk_bytes
-        end = file_size if stripes.stop == geometry.stripe_count else start + data_bytes
-        size, (head, data) = self._read_ranges(key, self.buffers, (0, data_offset), (start, end))
-        table = bytes(head[HEADER_BYTES : HEADER_BYTES + geometry.table_bytes])
-        fingerprint = _decode_fingerprint(blob, head)
-        if (
-            size != file_size
-            or bytes(head) != _encode_head(self._consortium_id, blob, key.shard_index, table, fingerprint)
-            or bytes(data[data_bytes:]).strip(b"\0")
-        ):
-            raise DamagedShardError(f"{key.file_name} has a wrong size, header or padding")
-        with _report_corruption(key):
-            verified_table = verify_table(self._consortium_id, blob, table)
-            return verify_shard(verified_table, key.shard_index, stripes, data[:data_bytes])
-
-    def read_chunks(
-        self, table: VerifiedTable, key: ShardKey, stripes: range, buffers: BufferPool
-    ) -> VerifiedShard:
-        """Return the chunks of `stripes`, verified against `table`. Raise DamagedShardError."""
-        data = self.read_unverified(table.blob, key, stripes, buffers)
-        with _report_corruption(key):
-            return verify_shard(table, key.shard_index, stripes, data)
-
-    def read_unverified(self, blob: Blob, key: ShardKey, stripes: range, buffers: BufferPool) -> memoryview:
-        """Return the chunks of `stripes` for a reader that checks them. Raise DamagedShardError."""
-        geometry = Geometry(blob.header)
-        start = compute_data_offset(geometry) + stripes.start * geometry.chunk_bytes
-        _, (data,) = self._read_ranges(key, buffers, (start, start + len(stripes) * geometry.chunk_bytes))
-        return data
 
     def list_bucket(self, bucket: RoundId) -> dict[ShardKey, int]:
         """Return the size of each shard file in `bucket`, and delete earlier processes' temporary files."""

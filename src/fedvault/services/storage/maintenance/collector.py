@@ -145,6 +145,12 @@ class Collector:
         await wait_uninterrupted(move)
         node.quota.trash_bytes += move.result()
         node.counters["collected_shards"] += 1
+        await self._delete_object(key)
+
+    async def _delete_object(self, key: ShardKey) -> None:
+        """Finish the deletion of a file. The archive has no trash, and a failure keeps `key` in the queue."""
+        if self._node.archive:
+            await self._node.archive.delete_object(key)
         self._database.delete_unassigned(key)
 
     async def _is_erased(self, key: ShardKey) -> bool:
@@ -153,15 +159,15 @@ class Collector:
         if key.shard_root not in node.replica.erased_roots:
             return False
         try:
-            return (await asyncio.to_thread(node.files.read_metadata, key))[1] in node.replica.erased_blobs
+            return (await node.read_metadata(key))[1] in node.replica.erased_blobs
         except DamagedShardError:
             return True
 
     async def _erase_shard(self, key: ShardKey) -> None:
         await asyncio.to_thread(self._node.files.erase_file, key)
+        await self._delete_object(key)
         logger.info("erased %s", key.file_name)
         self._node.counters["erased_shards"] += 1
-        self._database.delete_unassigned(key)
 
     async def _purge_erased_copies(self) -> None:
         """It runs between two passes, so that no move to the trash is in progress."""
@@ -187,7 +193,7 @@ class Collector:
         """Ask the validators, so that a lost or corrupt row of the local database cannot delete a shard."""
         node, replica = self._node, self._node.replica
         with suppress(DamagedShardError):
-            consortium_id, _ = await asyncio.to_thread(node.files.read_metadata, key)
+            consortium_id, _ = await node.read_metadata(key)
             if consortium_id != node.consortium_id:
                 logger.warning("keeping %s, which belongs to another consortium", key.file_name)
                 return None, Verdict.KEEP
@@ -239,9 +245,9 @@ class Collector:
             await node.pacer.wait_for_budget("maintenance", 0)
             verdict = decide_collection(key, node.node_id, entry, config, round_numbers[key.task])
             with self._postpone_on_failure(key):
-                if node.files.get_size(key) is None:
+                if node.get_stored_size(key) is None:
                     if key not in node.incoming:
-                        self._database.delete_unassigned(key)
+                        await self._delete_object(key)
                 elif await self._is_erased(key):
                     await self._erase_shard(key)
                 elif verdict is Verdict.DELETE_IF_COPIED:

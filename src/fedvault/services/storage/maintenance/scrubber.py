@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import time
 from collections.abc import AsyncIterator
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -12,7 +13,9 @@ from fedvault.formats.config import Identity
 from fedvault.formats.encoding import decode_typed
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.storage_requests import RunScrub, ScrubReport
+from fedvault.remote.node_probes import compute_probe_interval
 from fedvault.runtime.tasks import sleep_until_tick, wait_at_most
+from fedvault.services.storage.archive.object_store import ArchiveError
 from fedvault.services.storage.assignments import FIRST_POSITION, Assignment, Position
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.own_state import OwnStateController
@@ -39,7 +42,7 @@ class Scrubber:
         self._node, self._database, self._own_state = node, node.database, own_state
         self._report: ScrubReport | None = None
         self._scrub_requested, self._scrub_ended = asyncio.Event(), asyncio.Event()
-        self._next_foreign_scrub_time = 0.0
+        self._next_foreign_scrub_time, self._is_foreign_scrub = 0.0, False
         # The continuous scrub verifies these first, without pauses.
         self.unverified_assignments: list[Assignment] = []
 
@@ -53,6 +56,8 @@ class Scrubber:
             # The listing may be older than the file.
             if not is_listed and not assignment.is_damaged and not node.replica.is_file_present(assignment):
                 node.mark_damaged(assignment.position, key, f"{key.file_name} is missing or truncated")
+            elif is_listed and not assignment.is_damaged and node.archive:
+                node.archive.record_local_file(assignment)
         with self._database.open_transaction():
             for key, size in sizes.items():
                 self._database.add_unassigned(key, size, None, 0)
@@ -74,14 +79,25 @@ class Scrubber:
             MIN_INVENTORY_INTERVAL_SECONDS + min(duration / MAX_INVENTORY_TIME_FRACTION, 3600)
         )
 
-    async def _verify_shard(self, assignment: Assignment) -> bool:
-        """Return whether the shard's file is intact. A failure queues it for repair."""
+    async def _verify_shard(self, assignment: Assignment, *, samples_archive: bool = False) -> bool:
+        """Return whether the shard's file is intact. A failure queues it for repair. Raise ArchiveError.
+
+        A provider charges for each byte, so `samples_archive` reads one random stripe of an archived shard.
+        """
         node, blob = self._node, assignment.entry.blob
+        stripes = Geometry(blob.header).stripes
+        is_sample = samples_archive and not assignment.is_damaged and node.is_archived(assignment.key)
+        if is_sample:
+            stripes = stripes[secrets.randbelow(len(stripes)) :][:1]
         try:
-            async for shard in node.read_windows(blob, assignment.key, Geometry(blob.header).stripes):
+            async for shard in node.read_windows(blob, assignment.key, stripes):
                 await node.pacer.wait_for_budget("maintenance", len(shard.data))
         except UnusableShardError:
             return False
+        if is_sample:
+            return True
+        if node.archive:
+            node.archive.clear_fault(assignment.key)
         # An operator may have restored the file, or a read error may have been transient.
         node.replica.set_damaged(assignment.position, assignment.key, False)
         node.counters["scrubbed_shards"] += 1
@@ -95,15 +111,25 @@ class Scrubber:
         )
         return min(interval, SCRUB_PERIOD_SECONDS / shard_count)
 
+    async def _scrub_shard(self, assignment: Assignment) -> None:
+        """About one archived shard is sampled in each probe interval, however many there are."""
+        node = self._node
+        if not node.replica.is_assigned(assignment.position, assignment.key):
+            return
+        if node.is_archived(assignment.key):
+            interval = compute_probe_interval(node.replica.config)
+            if secrets.SystemRandom().uniform(0, interval) > self._compute_pause_seconds():
+                return
+        with suppress(ArchiveError):
+            await self._verify_shard(assignment, samples_archive=True)
+
     async def scrub_next_shard(self) -> None:
         """One step of the continuous scrub, whose position survives restarts.
 
         A blob that was certified during the pass gets no pause, so that new blobs cannot prolong the pass.
         """
         while self.unverified_assignments:
-            assignment = self.unverified_assignments.pop()
-            if self._node.replica.is_assigned(assignment.position, assignment.key):
-                await self._verify_shard(assignment)
+            await self._scrub_shard(self.unverified_assignments.pop())
         database = self._database
         stored, start_index = (
             database.get_property("scrub_position"),
@@ -116,15 +142,14 @@ class Scrubber:
             await sleep_until_tick(self._compute_pause_seconds())
         for assignment in page or database.list_assignments(FIRST_POSITION, 1):
             database.put_property("scrub_position", assignment.position)
-            if self._node.replica.is_assigned(assignment.position, assignment.key):
-                await self._verify_shard(assignment)
+            await self._scrub_shard(assignment)
 
     def _is_repair_expected(self, assignment: Assignment) -> bool:
         """Return whether an attempt at a restoration is pending, or the shard is about to move."""
         node = self._node
         if self._own_state.is_move_expected() and self._own_state.is_replaceable(assignment):
             return True
-        is_due = node.can_repair_in_place and assignment.retry_at <= time.monotonic()
+        is_due = node.can_restore(assignment) and assignment.retry_at <= time.monotonic()
         return is_due and node.has_enough_sources(assignment.entry)
 
     async def _wait_for_repairs(self, positions: list[Position]) -> AsyncIterator[bool]:
@@ -150,11 +175,17 @@ class Scrubber:
         await self._scrub_requested.wait()
         assert self._report is not None
         report, position, start_time = ScrubReport(self._report.scrub_id), FIRST_POSITION, time.monotonic()
-        damaged: list[Position] = []
+        # A shard that the archive does not serve counts as damaged, but nothing repairs it.
+        damaged, unread_count = list[Position](), 0
         await self._database.verify_contents()
         while page := self._database.list_assignments(position, 1):
             assignment, position = page[0], page[0].position
-            if not await self._verify_shard(assignment):
+            try:
+                is_damaged = not await self._verify_shard(assignment, samples_archive=self._is_foreign_scrub)
+            except ArchiveError:
+                is_damaged, unread_count = False, unread_count + 1
+                await asyncio.sleep(0)
+            if is_damaged:
                 damaged.append(position)
                 # End any backoff: the operator expects an attempt now.
                 if current := self._database.find_assignment(position):
@@ -162,7 +193,7 @@ class Scrubber:
                     self._node.repair_needed.set()
             shard_count, checked_count = self._database.get_totals().assigned_count, report.checked_count + 1
             self._report = report = ScrubReport(
-                report.scrub_id, False, shard_count, checked_count, len(damaged)
+                report.scrub_id, False, shard_count, checked_count, len(damaged) + unread_count
             )
         duration = time.monotonic() - start_time
         async for is_repaired in self._wait_for_repairs(damaged):
@@ -187,6 +218,7 @@ class Scrubber:
                     "the node was scrubbed recently; its owner may scrub it", "no_capacity"
                 )
             self._report = ScrubReport(secrets.randbits(48))
+            self._is_foreign_scrub = peer.organization != self._node.organization
             self._scrub_ended.clear()
             self._scrub_requested.set()
         elif self._report is None or self._report.scrub_id != request.scrub_id:

@@ -96,7 +96,7 @@ class RepairJobs:
         return now + min(max(MIN_RETRY_SECONDS, (now - self._failing_since) / 2), MAX_RETRY_SECONDS)
 
     def _is_repairable_in_place(self, assignment: Assignment) -> bool:
-        return assignment.is_damaged and self._node.can_repair_in_place
+        return assignment.is_damaged and self._node.can_restore(assignment)
 
     def is_due(self, assignment: Assignment) -> bool:
         position = assignment.position
@@ -129,6 +129,14 @@ class RepairJobs:
         is_elected = self._running[assignment.position] == 1 and self._election.is_elected(entry)
         movable = list(self.relocator.plan_moves(entry)) if is_elected else []
         in_place = [assignment.shard_index] if self._is_repairable_in_place(assignment) else []
+        if in_place and node.archive:
+            # The disk has no space reserved for a shard that the archive has lost.
+            try:
+                await node.quota.check_capacity(compute_file_size(entry.blob.header), "repair")
+            except UnavailableError:
+                if not movable:
+                    raise
+                in_place = []
         if not movable and not in_place:
             # A node whose term ended while the job was queued can be elected again, so it has no backoff.
             if is_elected:

@@ -1,0 +1,46 @@
+"""The faults of a storage node's archive. The node reports each as a gauge, and `doctor` explains it."""
+
+from enum import Enum
+
+# In a node's data directory, this file names the archive that has its shards.
+LOCATION_FILE_NAME = "archive-location"
+
+
+class ArchiveFault(Enum):
+    """A fault's `description` follows the words "the archive"."""
+
+    SLOW = "is slow", "Check the provider's status and limits, and the link to it"
+    UNREACHABLE = (
+        "is unreachable",
+        "Check --archive-endpoint, its certificate, the firewall, and the provider's status",
+    )
+    REFUSING = (
+        "refuses the credentials",
+        "Check the keys, their permissions, --archive-region, and the node's clock",
+    )
+    MISSING = (
+        "has no such bucket",
+        "Correct --archive, or create the bucket. The shards that it then lacks are rebuilt",
+    )
+    FULL = "is full", "Raise the bucket's quota. New shards stay on the disk meanwhile"
+    ALTERING = (
+        "returns other bytes than were stored",
+        "Tell the provider. Such shards are rebuilt, and stay on the disk until the bucket keeps them",
+    )
+    UNDELETABLE = (
+        "does not delete every version of an object, which prevents erasure",
+        "Use a bucket without object lock, and allow the keys to list and delete versions",
+    )
+    FAILING = "rejects requests", "The node's log has the provider's error code"
+    DETACHED = (
+        "is not the one that --archive names, so its shards are unavailable",
+        f"Restart the node with the archive in the file `{LOCATION_FILE_NAME}` of its data directory, or see "
+        "'Changing the archive' in docs/archive.md",
+    )
+
+    def __init__(self, description: str, fix: str) -> None:
+        self.description, self.fix = description, fix
+
+    @property
+    def gauge_name(self) -> str:
+        return f"is_archive_{self.name.lower()}"

@@ -1,0 +1,250 @@
+"""No shard is lost when a move is interrupted or a bucket fails, and `doctor` names the fault."""
+
+import shutil
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from fedvault.local_cluster.archives import create_archive_environment
+from tests.cluster.harness import run_cluster, wait_until
+from tests.support.archives import (
+    DAMAGE_MESSAGE,
+    MOVE_STEPS,
+    assert_no_credentials,
+    find_archive_problem,
+    is_stopped,
+    list_faults,
+    run_until_archived,
+    start_nodes,
+    stop_at_step,
+    verify_object,
+    wait_until_archived,
+)
+from tests.support.faulty_servers import spawn_faulty
+from tests.support.loop_volumes import LoopVolume, use_private_mounts
+from tests.support.object_stores import (
+    ACCESS_KEY,
+    SECRET_KEY,
+    alter_shards,
+    requires_minio,
+    run_minio,
+    run_proxy,
+    write_credentials,
+)
+from tests.support.storage import (
+    get_gauge,
+    get_storage_status,
+    list_shard_files,
+    locate_shards,
+    read_fingerprints,
+)
+
+pytestmark = requires_minio
+
+NODE = "member-00-storage-0"
+# The nodes probe their buckets every 10 s, and no shard moves during a test's fault.
+STORAGE = {"lost_after_seconds": 200}
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with run_minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+class ArchivingNode:
+    """The one node of a cluster that has an archive. It reaches MinIO through `proxy`."""
+
+    def __init__(self, cluster, minio, proxy, credentials_path):
+        self.cluster, self.minio, self.proxy = cluster, minio, proxy
+        self.bucket, self.credentials_path = minio.create_bucket(), write_credentials(credentials_path)
+        settings = minio.create_settings(self.bucket, 0.001, proxy.endpoint, credentials_path)
+        start_nodes(cluster, [NODE], settings, FEDVAULT_LOG_LEVEL="debug")
+
+
+@pytest.fixture(scope="module")
+def node(create_module_cluster, minio, tmp_path_factory):
+    with run_proxy(minio) as proxy:
+        path = tmp_path_factory.mktemp("credentials") / "credentials"
+        node = ArchivingNode(create_module_cluster(storage=STORAGE), minio, proxy, path)
+        run_until_archived(node.cluster, NODE)
+        yield node
+
+
+@contextmanager
+def _configure_proxy(node, **attributes):
+    vars(node.proxy).update(attributes)
+    try:
+        yield
+    finally:
+        node.proxy.clear_faults()
+
+
+def stall_bucket(node):
+    return _configure_proxy(node, delay_seconds=None)
+
+
+def alter_bytes(node):
+    return _configure_proxy(node, alter_reply=alter_shards)
+
+
+def quote_credentials(node):
+    body = f"<Error><Code>{ACCESS_KEY}</Code><Message>{ACCESS_KEY} {SECRET_KEY}</Message></Error>".encode()
+    return _configure_proxy(node, alter_reply=lambda *_: (400, [], body))
+
+
+@contextmanager
+def kill_server(node):
+    node.minio.kill()
+    try:
+        yield
+    finally:
+        node.minio.start()
+
+
+@contextmanager
+def fill_bucket(node):
+    node.minio.set_quota(node.bucket, 1)
+    try:
+        yield
+    finally:
+        node.minio.set_quota(node.bucket, 0)
+
+
+@contextmanager
+def revoke_credentials(node):
+    write_credentials(node.credentials_path, secret_key=f"{SECRET_KEY}-revoked")
+    try:
+        yield
+    finally:
+        write_credentials(node.credentials_path)
+
+
+def run_round_with_node(cluster):
+    """Return the node's files of the updates of a new round."""
+    while True:
+        number = cluster.run_round().round_number
+        if count := sum(NODE in locate_shards(cluster, number, member) for member in cluster.members):
+            files = [path for path in list_shard_files(cluster, NODE) if path.name.startswith(f"{number}-")]
+            assert len(files) >= count
+            return files
+
+
+@pytest.mark.parametrize(
+    ("inject_fault", "fault", "expected_text"),
+    [
+        (stall_bucket, "slow", "is slow"),
+        (kill_server, "unreachable", "is unreachable"),
+        (fill_bucket, "full", "is full"),
+        (revoke_credentials, "refusing", "refuses the credentials"),
+        (quote_credentials, "failing", "rejects requests"),
+        (alter_bytes, "altering", "returns other bytes"),
+    ],
+)
+def test_failing_bucket_loses_nothing_and_doctor_names_it(node, inject_fault, fault, expected_text):
+    cluster, keys = node.cluster, node.minio.list_keys(node.bucket)
+    fingerprints = read_fingerprints(cluster, [1])
+    damage_count = cluster.read_log(NODE).count(DAMAGE_MESSAGE)
+    with inject_fault(node):
+        if fault == "refusing":
+            # The node reads the file before each probe.
+            wait_until(lambda: list_faults(cluster, NODE))
+        files = run_round_with_node(cluster)
+        wait_until(lambda: fault in list_faults(cluster, NODE))
+        assert expected_text in find_archive_problem(cluster, NODE)
+        assert read_fingerprints(cluster, [1]) == fingerprints
+        assert cluster.run_cli("audit", "replay", "--round", 1)["matches"]
+        if fault not in ("full", "altering"):
+            wait_until(lambda: get_storage_status(cluster).degraded_count == len(keys))
+        assert all(path.exists() for path in files)
+    if fault != "altering":
+        assert cluster.read_log(NODE).count(DAMAGE_MESSAGE) == damage_count
+    wait_until(lambda: not get_gauge(cluster, NODE, "damaged_shard_count"))
+    wait_until_archived(cluster, NODE)
+    assert set(keys) < set(new_keys := node.minio.list_keys(node.bucket))
+    for key in new_keys:
+        verify_object(cluster, key, node.minio.read_object(node.bucket, key))
+    wait_until(lambda: list_faults(cluster, NODE) <= {"slow"})
+    assert get_storage_status(cluster).degraded_count == 0
+    assert_no_credentials(*map(cluster.read_log, cluster.list_names()))
+
+
+def test_slow_bucket_is_named_and_still_takes_shards(node):
+    with _configure_proxy(node, delay_seconds=2.5):
+        files = run_round_with_node(node.cluster)
+        wait_until(lambda: not all(path.exists() for path in files))
+        assert find_archive_problem(node.cluster, NODE) == f"the archive of {NODE} is slow"
+
+
+def test_bucket_with_object_lock_gets_no_shard(cluster, minio):
+    bucket, retention = minio.create_bucket(is_locked=True), {"Mode": "COMPLIANCE", "Days": 1}
+    configuration = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": retention}}
+    minio.client.put_object_lock_configuration(Bucket=bucket, ObjectLockConfiguration=configuration)
+    start_nodes(cluster, [NODE], minio.create_settings(bucket))
+    files = run_round_with_node(cluster)
+    wait_until(lambda: get_gauge(cluster, NODE, "archive_delete_requests_total") > 1)
+    assert "prevents erasure" in find_archive_problem(cluster, NODE)
+    assert all(path.exists() for path in files)
+    assert [item["Key"].rpartition("/")[2] for item in minio.list_versions(bucket, "")] == ["probe"]
+
+
+def test_deleted_bucket_is_named_and_filled_again_once_it_exists(create_cluster, minio):
+    cluster, bucket = create_cluster(storage={"lost_after_seconds": 100}), minio.create_bucket()
+    start_nodes(cluster, [NODE], minio.create_settings(bucket))
+    run_until_archived(cluster, NODE)
+    keys = minio.list_keys(bucket)
+    minio.delete_bucket(bucket)
+    wait_until(lambda: "missing" in list_faults(cluster, NODE))
+    assert "has no such bucket" in find_archive_problem(cluster, NODE)
+    minio.client.create_bucket(Bucket=bucket)
+    wait_until(lambda: minio.list_keys(bucket) == keys)
+
+
+def interrupt_every_step(cluster, minio, crash_node):
+    bucket = minio.create_bucket()
+    settings, names = minio.create_settings(bucket), set()
+    for step in MOVE_STEPS:
+        cluster.kill(NODE)
+        cluster.start(NODE, environment=create_archive_environment(minio.create_settings(bucket, 3600)))
+        run_round_with_node(cluster)
+        cluster.stop(NODE)
+        names |= {path.name for path in list_shard_files(cluster, NODE)}
+        spawn_faulty(cluster, stop_at_step, [NODE], [step], create_archive_environment(settings))
+        wait_until(lambda: is_stopped(cluster, NODE))
+        crash_node()
+
+        copies = {key.rpartition("/")[2]: minio.read_object(bucket, key) for key in minio.list_keys(bucket)}
+        copies |= {path.name: path.read_bytes() for path in list_shard_files(cluster, NODE)}
+        trash = {path.name for path in list_shard_files(cluster, NODE, "trash")}
+        for name in names - trash:
+            verify_object(cluster, name, copies[name])
+    start_nodes(cluster, [NODE], settings)
+    wait_until_archived(cluster, NODE)
+    assert get_gauge(cluster, NODE, "used_bytes") == sum(
+        path.stat().st_size for path in cluster.get_data_directory(NODE).rglob("*.shard")
+    )
+    assert get_storage_status(cluster).degraded_count == 0
+    assert not get_gauge(cluster, NODE, "repaired_shards_total")
+
+
+def test_kill_at_every_step_of_a_move_loses_no_shard(cluster, minio):
+    interrupt_every_step(cluster, minio, lambda: cluster.kill(NODE))
+    assert DAMAGE_MESSAGE not in cluster.read_log(NODE)
+
+
+@use_private_mounts
+def test_power_loss_at_every_step_of_a_move_loses_no_shard(tmp_path, minio):
+    with ExitStack() as stack:
+        volume = stack.enter_context(LoopVolume(tmp_path / "node.img"))
+        cluster = stack.enter_context(run_cluster(tmp_path / "cluster", start=False))
+        directory = cluster.get_data_directory(NODE)
+        directory.symlink_to(shutil.move(directory, volume.directory / "data"))
+        volume.sync_files()
+        cluster.start()
+
+        def cut_power():
+            volume.cut_power()
+            cluster.kill(NODE)
+            volume.restore_power()
+
+        interrupt_every_step(cluster, minio, cut_power)
