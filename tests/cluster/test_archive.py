@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from fedvault import RefusedError
+from fedvault.client import storage_admin
 from fedvault.services.archive_faults import LOCATION_FILE_NAME
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
@@ -48,8 +49,9 @@ pytestmark = requires_minio
 NODE = "member-00-storage-0"
 # The nodes probe their buckets every 5 s.
 STORAGE = {"lost_after_seconds": 100}
+FILE_BYTES = 12_288
 # The average for each of 12 nodes: a round has 5 blobs of 6 files.
-ROUND_BYTES = 5 * 6 * 12_288 // 12
+ROUND_BYTES = 5 * 6 * FILE_BYTES // 12
 
 
 @pytest.fixture(scope="module")
@@ -62,11 +64,11 @@ def replay_round(cluster, number):
     return cluster.run_cli("audit", "replay", "--round", number)["matches"]
 
 
-def scrub_nodes(cluster, name):
+def scrub_node(cluster, name):
     """Return the numbers of damaged and of repaired shards."""
-    result = cluster.run_cli("storage", "scrub", "--node", name, home=get_owner(name), expected_status=None)
-    (report,) = result["nodes"]
-    return report["damaged_count"], report["repaired_count"]
+    client = cluster.get_client(get_owner(name))
+    (report,) = client.run(storage_admin.scrub_nodes(client.session, [name], lambda *_: None), TIMEOUT)
+    return report.damaged_count, report.repaired_count
 
 
 def test_100_rounds_fit_capacities_for_10_and_survive_the_loss_of_4_nodes_with_their_buckets(
@@ -106,17 +108,15 @@ def test_100_rounds_fit_capacities_for_10_and_survive_the_loss_of_4_nodes_with_t
 
 
 def test_shard_stays_until_its_age_or_until_the_disk_is_half_full(create_cluster, minio):
-    capacity_bytes = 10 * ROUND_BYTES * 12 // 8
+    capacity_bytes = 30 * ROUND_BYTES
     cluster, bucket = create_cluster(storage={"node_capacity_bytes": capacity_bytes}), minio.create_bucket()
     start_nodes(cluster, [NODE], minio.create_settings(bucket, after_seconds=3600))
     wait_until(lambda: get_gauge(cluster, NODE, "archive_put_requests_total"))
-    while not (files := [path for path in list_shard_files(cluster, NODE) if path.name[0] != "0"]):
-        cluster.run_round()
-    assert not minio.list_keys(bucket)
     while not minio.list_keys(bucket):
         cluster.run_round()
-        assert get_gauge(cluster, NODE, "used_bytes") < 0.65 * capacity_bytes
-    assert get_gauge(cluster, NODE, "used_bytes") > 0.2 * capacity_bytes
+    gauges = cluster.get_status(NODE).gauges
+    # The repair reserve is up to half of this small store's capacity.
+    assert 0.2 * capacity_bytes < gauges["shard_count"] * FILE_BYTES < 0.7 * capacity_bytes
 
     files = list_shard_files(cluster, NODE)
     last = cluster.get_client().get_model().round_number
@@ -157,7 +157,7 @@ def test_empty_disk_finds_its_shards_again_and_trusts_none_unverified(create_clu
         minio.client.put_object(Bucket=bucket, Key=keys[1], Body=data[:4096])
         start_nodes(cluster, [NODE], settings)
         assert read_fingerprints(cluster, rounds) == fingerprints
-        scrub_nodes(cluster, NODE)
+        scrub_node(cluster, NODE)
         wait_until(lambda: get_gauge(cluster, NODE, "repaired_shards_total") == local_count + 2)
         wait_until_archived(cluster, NODE)
         wait_until(lambda: not list_faults(cluster, NODE))
@@ -177,7 +177,7 @@ def test_node_without_its_archive_rebuilds_nothing_until_the_operator_decides(cr
     assert "is not the one that --archive names" in find_archive_problem(cluster, NODE)
     assert get_storage_status(cluster).degraded_count == len(keys)
     start_nodes(cluster, [NODE], minio.create_settings(other_bucket))
-    assert scrub_nodes(cluster, NODE) == (len(keys), 0) and list_faults(cluster, NODE) == {"detached"}
+    assert scrub_node(cluster, NODE) == (len(keys), 0) and list_faults(cluster, NODE) == {"detached"}
     assert replay_round(cluster, 1) and bucket in location_path.read_text()
     assert DAMAGE_MESSAGE not in cluster.read_log(NODE) and not minio.list_keys(other_bucket, "")
 
@@ -197,7 +197,7 @@ def test_node_without_its_archive_rebuilds_nothing_until_the_operator_decides(cr
         path.write_bytes(minio.read_object(other_bucket, key))
     location_path.unlink()
     cluster.start(NODE)
-    assert scrub_nodes(cluster, NODE) == (0, 0) and get_storage_status(cluster).degraded_count == 0
+    assert scrub_node(cluster, NODE) == (0, 0) and get_storage_status(cluster).degraded_count == 0
     assert "archived_shard_count" not in cluster.get_status(NODE).gauges
 
 

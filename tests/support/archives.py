@@ -14,7 +14,7 @@ from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import wait_until
 from tests.support.faulty_servers import record_fault, wrap_method
 from tests.support.object_stores import ACCESS_KEY, SECRET_KEY
-from tests.support.storage import get_gauge, get_owner, list_shard_files
+from tests.support.storage import get_gauge, get_owner, get_shard_root, list_shard_files
 
 DAMAGE_MESSAGE = "a shard is damaged"
 # By step of a move: the method, and whether the process stops after its call.
@@ -36,7 +36,7 @@ def start_nodes(cluster, names, settings, **variables):
 def wait_until_archived(cluster, *names):
     """Wait until the nodes have only the latest model on their disks, which the open round needs."""
     number = cluster.get_client().get_model().round_number
-    root = cluster.get_client().get_model().manifest.model.blob.shard_root.hex()
+    root = get_shard_root(cluster, number, "")
 
     def is_archived(name):
         files, status = list_shard_files(cluster, name), cluster.get_status(name)

@@ -123,6 +123,16 @@ def test_any_claim_gives_a_forecast_within_the_correct_members_range(base_config
     assert 9.9e9 <= forecast.room_bytes <= 14.001e9
 
 
+def test_store_never_fills_only_if_enough_members_archive(base_config):
+    rooms, demands = dict.fromkeys(base_config.nodes, 1e9), [TaskDemand("default", 9, math.inf, 1e9, 600)]
+    plain = compute_forecast(base_config, rooms, demands)
+    archived = compute_forecast(base_config, rooms, demands, rooms.keys())
+    assert plain.is_imminent and archived.is_archived and archived.room_bytes == plain.room_bytes
+    assert archived.remaining_seconds is None and not archived.is_imminent
+    liars = [key for key in rooms if base_config.node_owners[key].name in ("member-00", "member-01")]
+    assert compute_forecast(base_config, rooms, demands, liars) == plain
+
+
 def test_no_forecast_if_the_reporting_nodes_cannot_hold_a_blob(base_config):
     assert compute_forecast(base_config, {0: 1e12}, []) is None
 

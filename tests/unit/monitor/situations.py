@@ -185,6 +185,7 @@ SITUATIONS = {
     Condition.STORAGE_ALMOST_FULL: (set_probe(NODE, gauges={"free_bytes": 10**8}), NODE),
     Condition.SHARDS_DAMAGED: (set_probe(NODE, gauges={"damaged_shard_count": 3}), NODE),
     Condition.STORAGE_DATA_LOST: (set_probe(NODE, gauges={"seconds_since_data_loss": 60}), NODE),
+    Condition.ARCHIVE_FAULT: (set_probe(NODE, gauges={"is_archive_full": 1}), NODE),
     Condition.CLOCK_SKEW: (set_probe(VALIDATOR, clock_offset=5.0), VALIDATOR),
     Condition.PEER_DOWN: (set_probe(f"{PEER}-storage-0", disk_fault="cannot write"), f"{PEER}-storage-0"),
     Condition.TOO_FEW_NODES: (stop_servers(*PEER_NODES), None, Condition.PEER_DOWN),

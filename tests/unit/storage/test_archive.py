@@ -1,0 +1,265 @@
+"""The archive's settings, index and requests, for one node in the test's process."""
+
+import asyncio
+import io
+import random
+import subprocess
+import sys
+from contextlib import closing
+from dataclasses import replace
+
+import pytest
+
+from fedvault.errors import InvalidInputError, UnavailableError
+from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
+from fedvault.formats.requests import ReadShard
+from fedvault.formats.round_ids import build_round_id
+from fedvault.formats.state import BlobEntry
+from fedvault.services.archive_faults import ArchiveFault
+from fedvault.services.archive_settings import ArchiveSettings, Credentials
+from fedvault.services.storage import quota
+from fedvault.services.storage.archive.index import ArchiveIndex
+from fedvault.services.storage.archive.mover import Mover
+from fedvault.services.storage.archive.object_store import ArchiveError, ObjectStore
+from fedvault.services.storage.archive.shard_archive import open_archive
+from fedvault.services.storage.assignments import Assignment, AssignmentDatabase
+from fedvault.services.storage.reads import MAX_DISK_READS_PER_ORGANIZATION
+from fedvault.shards.file_layout import compute_file_size
+from fedvault.shards.geometry import Geometry
+from fedvault.shards.hashes import verify_table
+from tests.support.encoded_blobs import encode_blob
+from tests.support.object_stores import alter_shards, requires_minio, run_minio, run_proxy
+from tests.support.stored_shard import StoredShard
+
+SETTINGS = ArchiveSettings("s3://bucket/a/b", "http://127.0.0.1:1", "us-east-1", 1)
+SECRET = "the-secret"
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"url": f"s3://user:{SECRET}@bucket/prefix"},
+        {"url": "https://bucket/prefix"},
+        {"url": "s3://bucket/a/../b"},
+        {"url": "s3://bucket//a"},
+        {"url": "s3://"},
+        {"endpoint": f"https://user:{SECRET}@127.0.0.1"},
+        {"endpoint": f"https://user:{SECRET}"},
+        {"endpoint": f"https://127.0.0.1/?key={SECRET}"},
+        {"endpoint": "127.0.0.1:9000"},
+        {"endpoint": ""},
+        {"region": "a/b"},
+    ],
+    ids=str,
+)
+def test_malformed_setting_is_refused_and_not_quoted(change):
+    with pytest.raises(InvalidInputError, match="--archive") as caught:
+        replace(SETTINGS, **change)
+    assert SECRET not in str(caught.value)
+
+
+@pytest.mark.parametrize(("url", "prefix"), [("s3://bucket", ""), ("s3://bucket/", ""), ("s3://bucket/a/b/", "a/b/")])
+def test_spellings_of_a_location_are_equal(url, prefix):
+    settings = replace(SETTINGS, url=url, endpoint=f"{SETTINGS.endpoint}/")
+    assert settings.location == f"s3://bucket/{prefix} at {SETTINGS.endpoint}"
+
+
+@pytest.mark.parametrize(
+    ("text", "problem"),
+    [
+        (f"export AWS_ACCESS_KEY_ID='id'\r\nAWS_SECRET_ACCESS_KEY=\"{SECRET}\"\r\n", None),
+        (f"[default]\naws_access_key_id = id\naws_secret_access_key = {SECRET}\n", None),
+        (f"id:{SECRET}", "needs AWS_ACCESS_KEY_ID"),
+        (f"AWS_ACCESS_KEY_ID=id\nAWS_SECRET_ACCESS_KEY={SECRET}\x01", "printable ASCII"),
+        (f"[a]\naws_access_key_id=id\naws_secret_access_key={SECRET}\n" * 2, "several times"),
+        (None, "No such file"),
+    ],
+)
+def test_credentials_come_only_from_the_file(tmp_path, monkeypatch, text, problem):
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "other")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "other")
+    settings = replace(SETTINGS, credentials_path=tmp_path / ("keys" if text else SECRET))
+    if text:
+        settings.credentials_path.write_text(text)
+    if problem is None:
+        assert settings.load_credentials() == Credentials("id", SECRET, None)
+        assert SECRET not in repr(settings.load_credentials())
+        return
+    with pytest.raises(InvalidInputError, match=problem) as caught:
+        settings.load_credentials()
+    assert SECRET not in str(caught.value)
+
+
+def test_node_without_an_archive_does_not_import_the_library():
+    code = "import sys, fedvault.services.storage.service; sys.exit('botocore' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", code]).returncode == 0
+
+
+def create_assignment(round_id, consortium_id=bytes(32), element_count=10):
+    header = BlobHeader(round_id, "member-00", PayloadShape(0, element_count, 4), Code(2, 1))
+    blob, table, (data, *_) = encode_blob(consortium_id, header, bytes(header.length))
+    return Assignment(BlobEntry(0, bytes(32), blob, (0, 2, 4), (0,) * 3), 0, False, None), table, data
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_totals_and_checksum_follow_every_change_of_an_existing_database(tmp_path, seed):
+    generator, path = random.Random(seed), tmp_path / "database"
+    items = [create_assignment(build_round_id(task, 1))[0] for task in ("default", "a", "b")]
+    size = compute_file_size(items[0].entry.blob.header)
+    with closing(AssignmentDatabase(path)) as database:
+        database.put_assignment(items[0])
+    damage, local, objects, unassigned = {items[0].key: False}, {items[0].key}, {}, set()
+    for _ in range(20):
+        with closing(AssignmentDatabase(path)) as database:
+            index = ArchiveIndex(database)
+            for item in generator.choices(items, k=10):
+                key, flag = item.key, generator.random() < 0.5
+                match generator.randrange(7):
+                    case 0:
+                        database.put_assignment(replace(item, is_damaged=flag))
+                        if damage.get(key) != flag:
+                            (local.discard if flag else local.add)(key)
+                        damage[key] = flag
+                    case 1:
+                        database.delete_assignment(item.position)
+                        local.discard(key), damage.pop(key, None)
+                    case 2:
+                        index.put_object(key, objects.setdefault(key, 0) or size * flag)
+                        objects[key] = objects[key] or size * flag
+                    case 3:
+                        index.delete_object(key), objects.pop(key, None)
+                    case 4:
+                        database.add_unassigned(key, size, None, 0), unassigned.add(key)
+                    case 5:
+                        database.delete_unassigned(key), unassigned.discard(key)
+                    case 6:
+                        index.delete_local(item.position), local.discard(key)
+                stored = {key for key, object_size in objects.items() if object_size}
+                counts = len(stored), len(local), len(stored & unassigned)
+                assert index.get_totals() == (counts[0], counts[0] * size, counts[1], counts[1] * size, counts[2] * size)
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with run_minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.fixture
+def proxy(minio):
+    with run_proxy(minio) as server:
+        yield server
+
+
+class ArchivedShard(StoredShard):
+    def __init__(self, directory, proxy):
+        super().__init__(directory)
+        node, self.bucket = self.node, proxy.minio.create_bucket(is_versioned=True)
+        settings = proxy.minio.create_settings(self.bucket, 0, proxy.endpoint)
+        node.archive = open_archive(settings, "node", node.files, node.database)
+        node.archive.is_writable, node.quota = True, quota.DiskQuota(node.replica, node.files, node.archive)
+
+    def add_shard(self, round_number, element_count):
+        node = self.node
+        assignment, table, data = create_assignment(round_number, node.consortium_id, element_count)
+        image = node.files.create_image(verify_table(node.consortium_id, assignment.entry.blob, table), 0)
+        image.data[:] = data
+        node.files.write(image, 0)
+        node.database.put_assignment(assignment)
+        return assignment, data
+
+    def move_shards(self):
+        asyncio.run(Mover(self.node, self.node.archive, asyncio.Lock()).move_shards())
+
+
+@requires_minio
+def test_only_ended_rounds_move_and_a_read_requests_only_its_range(tmp_path, proxy):
+    stored = ArchivedShard(tmp_path, proxy)
+    node, (large, data), (current, _) = stored.node, stored.add_shard(2, 5_000_000), stored.add_shard(5, 10)
+    contents = node.files.get_path(large.key).read_bytes()
+    stored.move_shards()
+    assert node.files.list_keys() == [current.key]
+    assert node.quota.get_usage()[0] == node.files.get_size(current.key)
+    (key,) = proxy.minio.list_keys(stored.bucket, large.key.file_name)
+    assert proxy.minio.read_object(stored.bucket, key) == contents
+
+    size, byte_count = Geometry(large.entry.blob.header).chunk_bytes, node.archive.get_gauges()["archive_get_bytes_total"]
+    assert asyncio.run(node.read_shard(large.entry.blob, large.key, range(3, 4))).data == data[3 * size : 4 * size]
+    assert node.archive.get_gauges()["archive_get_bytes_total"] - byte_count < 1.1 * size < len(data) / 10
+    stored.read()
+
+
+@requires_minio
+def test_failed_read_back_keeps_the_file_and_leaves_no_version(tmp_path, proxy):
+    stored, proxy.alter_reply = ArchivedShard(tmp_path, proxy), alter_shards
+    stored.move_shards()
+    assert stored.path.exists() and stored.node.archive.list_faults() == {ArchiveFault.ALTERING}
+    assert not proxy.minio.list_versions(stored.bucket) and not stored.node.database.count_damaged()
+
+
+@requires_minio
+def test_corrupt_file_is_not_uploaded(tmp_path, proxy):
+    stored = ArchivedShard(tmp_path, proxy)
+    stored.flip_bit(5000)
+    stored.move_shards()
+    assert not proxy.requests and stored.node.database.count_damaged() == 1
+
+
+@requires_minio
+@pytest.mark.timeout(60)
+def test_stalled_bucket_takes_no_thread_or_slot_of_a_local_read(tmp_path, proxy):
+    stored = ArchivedShard(tmp_path, proxy)
+    stored.move_shards()
+    local, data = stored.add_shard(2, 10)
+    peer = next(peer for peer in stored.node.genesis.config.identities.values() if peer.role == "auditor")
+    proxy.delay_seconds, request_count = None, len(proxy.requests) + MAX_DISK_READS_PER_ORGANIZATION
+
+    async def read_shard(blob):
+        reply = await stored.reads.read_shard(peer, ReadShard(blob, 0, 0, 1, False))
+        reply.on_sent()
+        return reply.body
+
+    async def read_both():
+        tasks = [asyncio.create_task(read_shard(stored.blob)) for _ in range(64)]
+        while len(proxy.requests) < request_count:
+            await asyncio.sleep(0.01)
+        assert await read_shard(local.entry.blob) == data and not any(task.done() for task in tasks)
+        proxy.clear_faults()
+        await asyncio.gather(*tasks)
+
+    asyncio.run(read_both())
+
+
+@requires_minio
+def test_repair_waits_for_the_moves_once_the_disk_fills(tmp_path, proxy, monkeypatch):
+    node = ArchivedShard(tmp_path, proxy).node
+    monkeypatch.setattr(quota, "BACKLOG_WAIT_SECONDS", 0.1)
+    monkeypatch.setattr(node.quota, "compute_usage_fraction", lambda: 0.8)
+    asyncio.run(node.quota.check_capacity(1, "repair"))
+    node.archive.has_backlog = True
+    asyncio.run(node.quota.check_capacity(1, "update"))
+    with pytest.raises(UnavailableError, match="must first move shards"):
+        asyncio.run(node.quota.check_capacity(1, "repair"))
+
+
+@requires_minio
+@pytest.mark.parametrize("lists_versions", [True, False])
+def test_deletion_spares_objects_whose_names_only_start_alike(proxy, lists_versions):
+    bucket = proxy.minio.create_bucket()
+    store = ObjectStore(proxy.minio.create_settings(bucket, endpoint=proxy.endpoint), "node")
+    if not lists_versions:
+        proxy.alter_reply = lambda method, path, reply: (501, [], b"") if "?versions" in path else reply
+    for name in ("a", "ab"):
+        store.put_object(name, io.BytesIO(b"data"))
+    store.delete_object("a")
+    assert [(item.name, item.size) for item in store.list_versions("")] == [("ab", 4)]
+
+
+@requires_minio
+@pytest.mark.parametrize("body", [b"", b"<html><body>Sign in</body></html>", b"text"])
+def test_page_of_another_server_is_neither_an_empty_listing_nor_a_shard(proxy, body):
+    store = ObjectStore(proxy.minio.create_settings("bucket", endpoint=proxy.endpoint), "node")
+    proxy.alter_reply = lambda *_: (200, [], body)
+    for request in (lambda: store.list_versions(""), lambda: store.read_range("a", 0, memoryview(bytearray(4)))):
+        with pytest.raises(ArchiveError, match="rejects requests"):
+            request()
