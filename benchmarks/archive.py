@@ -14,12 +14,19 @@ from collections import Counter
 from pathlib import Path
 
 from fedvault.local_cluster.archives import create_archive_environment
+from fedvault.local_cluster.synthetic import load_layout
 from tests.cluster.harness import TIMEOUT, run_cluster, wait_until
 from tests.support.archives import wait_until_archived
 from tests.support.object_stores import run_minio
 
-LAYOUT = Path(__file__).parent / "layouts" / "llama2_7b_r12_bf16.json"
-STORAGE = {"data_shards": 10, "parity_shards": 4, "member_cap": 2, "region_cap": 14}
+STORAGE = {"data_shards": 10, "parity_shards": 4}
+
+
+def write_layout(directory):
+    spec = load_layout()[0]
+    layout = {"dtype": spec.dtype, "tensors": [(tensor.name, tensor.shape) for tensor in spec.tensors]}
+    (path := directory / "layout.json").write_text(json.dumps(layout))
+    return path
 
 
 def read_counts(cluster):
@@ -43,7 +50,9 @@ def measure_reads(cluster, location, round_count):
     """Each update is read once, so that no node has it in its cache."""
     client = cluster.get_client()
     for member in cluster.members[:3]:
-        measure_step(cluster, f"read {location}", lambda member=member: client.get_update(1, member, timeout=TIMEOUT))
+        measure_step(
+            cluster, f"read {location}", lambda member=member: client.get_update(1, member, timeout=TIMEOUT)
+        )
     for number in range(2, round_count + 1):
         replay = ("audit", "replay", "--round", number)
         measure_step(cluster, f"replay {location}", lambda replay=replay: cluster.run_cli(*replay))
@@ -55,12 +64,15 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--rounds", type=int, default=4, help="each adds 0.7 GB")
     parser.add_argument("--idle-seconds", type=float, default=600)
-    parser.add_argument("--layout", type=Path, default=LAYOUT)
     arguments = parser.parse_args()
     with (
-        tempfile.TemporaryDirectory(prefix="fedvault-", dir=os.environ.get("TMPDIR", "/var/tmp")) as directory,
+        tempfile.TemporaryDirectory(
+            prefix="fedvault-", dir=os.environ.get("TMPDIR", "/var/tmp")
+        ) as directory,
         run_minio(Path(directory)) as minio,
-        run_cluster(Path(directory, "cluster"), 7, layout=arguments.layout, storage=STORAGE) as cluster,
+        run_cluster(
+            Path(directory, "cluster"), 7, layout=write_layout(Path(directory)), storage=STORAGE
+        ) as cluster,
     ):
         names = cluster.list_names("storage")
         for _ in range(arguments.rounds):
@@ -69,7 +81,9 @@ def main():
         measure_reads(cluster, "on the disks", arguments.rounds)
 
         cluster.stop(*names)
-        cluster.start(*names, environment=create_archive_environment(minio.create_settings(minio.create_bucket())))
+        cluster.start(
+            *names, environment=create_archive_environment(minio.create_settings(minio.create_bucket()))
+        )
         wait_until(lambda: read_counts(cluster)["archive_moves_total"])
         measure_step(cluster, "later moves", lambda: wait_until_archived(cluster, *names))
         measure_step(cluster, "start and all moves", lambda: None, Counter())

@@ -74,7 +74,8 @@ def scrub_node(cluster, name):
 def test_100_rounds_fit_capacities_for_10_and_survive_the_loss_of_4_nodes_with_their_buckets(
     create_cluster, minio
 ):
-    cluster = create_cluster(storage_nodes=3, storage={"node_capacity_bytes": 10 * ROUND_BYTES}, start=False)
+    storage = {"data_shards": 2, "parity_shards": 4, "node_capacity_bytes": 10 * ROUND_BYTES}
+    cluster = create_cluster(storage_nodes=3, storage=storage, start=False)
     lost = [f"{member}-storage-0" for member in cluster.members]
     kept = [name for name in cluster.list_names("storage") if name not in lost]
     lost_bucket, kept_bucket = minio.create_bucket(), minio.create_bucket()
@@ -236,7 +237,9 @@ def test_erasure_and_a_drain_delete_every_version(create_cluster, minio):
     assert read_fingerprints(cluster, [2]) == fingerprints and replay_round(cluster, 2)
 
 
-def test_serve_all_archives_with_the_given_credentials_alone_and_shows_them_nowhere(create_cluster, minio, tmp_path):
+def test_serve_all_archives_with_the_given_credentials_alone_and_shows_them_nowhere(
+    create_cluster, minio, tmp_path
+):
     cluster, bucket = create_cluster(start=False), minio.create_bucket()
     own_names = cluster.list_names(member="member-00")
     cluster.start(*set(cluster.list_names()) - set(own_names), wait=False)
@@ -269,6 +272,7 @@ def test_serve_all_archives_with_the_given_credentials_alone_and_shows_them_nowh
         assert decoy.requests == []
     assert sum("--archive=" in text for text in command_lines) == 2
     assert "the archives of 2 own storage nodes" in doctor.stdout
-    assert "archived " in (log_text := (tmp_path / "log").read_text())
+    log_text = (tmp_path / "log").read_text()
+    assert "archived " in log_text
     printed = [run_cli("deploy", kind, env=os.environ | variables).stdout for kind in ("systemd", "compose")]
     assert_no_credentials(log_text, doctor.stdout, *command_lines, *printed)

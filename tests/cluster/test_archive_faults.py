@@ -148,7 +148,7 @@ def test_failing_bucket_loses_nothing_and_doctor_names_it(node, inject_fault, fa
     with inject_fault(node):
         if fault == "refusing":
             # The node reads the file before each probe.
-            wait_until(lambda: list_faults(cluster, NODE))
+            wait_until(lambda: fault in list_faults(cluster, NODE))
         files = run_round_with_node(cluster)
         wait_until(lambda: fault in list_faults(cluster, NODE))
         assert expected_text in find_archive_problem(cluster, NODE)
@@ -161,7 +161,8 @@ def test_failing_bucket_loses_nothing_and_doctor_names_it(node, inject_fault, fa
         assert cluster.read_log(NODE).count(DAMAGE_MESSAGE) == damage_count
     wait_until(lambda: not get_gauge(cluster, NODE, "damaged_shard_count"))
     wait_until_archived(cluster, NODE)
-    assert set(keys) < set(new_keys := node.minio.list_keys(node.bucket))
+    new_keys = node.minio.list_keys(node.bucket)
+    assert set(keys) < set(new_keys)
     for key in new_keys:
         verify_object(cluster, key, node.minio.read_object(node.bucket, key))
     wait_until(lambda: list_faults(cluster, NODE) <= {"slow"})
@@ -170,6 +171,7 @@ def test_failing_bucket_loses_nothing_and_doctor_names_it(node, inject_fault, fa
 
 
 def test_slow_bucket_is_named_and_still_takes_shards(node):
+    wait_until(lambda: not list_faults(node.cluster, NODE))
     with _configure_proxy(node, delay_seconds=2.5):
         files = run_round_with_node(node.cluster)
         wait_until(lambda: not all(path.exists() for path in files))

@@ -106,7 +106,9 @@ class Minio:
     def list_versions(self, bucket, text=".shard"):
         """Return every version and delete marker whose key contains `text`."""
         pages = self.client.get_paginator("list_object_versions").paginate(Bucket=bucket)
-        items = (item for page in pages for key in ("Versions", "DeleteMarkers") for item in page.get(key, ()))
+        items = (
+            item for page in pages for key in ("Versions", "DeleteMarkers") for item in page.get(key, ())
+        )
         return [item for item in items if text in item["Key"]]
 
     def list_keys(self, bucket, text=".shard"):

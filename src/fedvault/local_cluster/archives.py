@@ -15,4 +15,8 @@ def create_archive_environment(settings: ArchiveSettings) -> dict[str, str]:
 
 def read_archive_environment() -> ArchiveSettings | None:
     text = os.environ.get(_VARIABLE)
-    return msgspec.json.decode(text, type=ArchiveSettings, dec_hook=lambda kind, value: kind(value)) if text else None
+    return (
+        msgspec.json.decode(text, type=ArchiveSettings, dec_hook=lambda kind, value: kind(value))
+        if text
+        else None
+    )

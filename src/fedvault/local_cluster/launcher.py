@@ -41,7 +41,13 @@ def _run_child(cluster: ClusterDirectory, process: Process, process_count: int, 
         data_directory = cluster.get_data_directory(process.name)
         run_service(
             ServiceOptions(
-                home, process.key_name, data_directory, process.address, process.machine_index, process_count, archive=read_archive_environment()
+                home,
+                process.key_name,
+                data_directory,
+                process.address,
+                process.machine_index,
+                process_count,
+                archive=read_archive_environment(),
             )
         )
     except (FedvaultError, OSError) as error:

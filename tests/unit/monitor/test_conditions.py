@@ -86,6 +86,7 @@ def test_recovering_server_is_reported_with_its_reason(lag, gauges, expected):
 def test_without_a_quorum_only_the_probes_are_known():
     unknown = assess_observation(observe_condition(Condition.NO_QUORUM)).unknown
     assert {item.check for item in Condition if item not in unknown} == {
+        "archive",
         "membership",
         "ledger",
         "servers",

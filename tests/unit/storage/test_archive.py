@@ -58,7 +58,9 @@ def test_malformed_setting_is_refused_and_not_quoted(change):
     assert SECRET not in str(caught.value)
 
 
-@pytest.mark.parametrize(("url", "prefix"), [("s3://bucket", ""), ("s3://bucket/", ""), ("s3://bucket/a/b/", "a/b/")])
+@pytest.mark.parametrize(
+    ("url", "prefix"), [("s3://bucket", ""), ("s3://bucket/", ""), ("s3://bucket/a/b/", "a/b/")]
+)
 def test_spellings_of_a_location_are_equal(url, prefix):
     settings = replace(SETTINGS, url=url, endpoint=f"{SETTINGS.endpoint}/")
     assert settings.location == f"s3://bucket/{prefix} at {SETTINGS.endpoint}"
@@ -136,7 +138,13 @@ def test_totals_and_checksum_follow_every_change_of_an_existing_database(tmp_pat
                         index.delete_local(item.position), local.discard(key)
                 stored = {key for key, object_size in objects.items() if object_size}
                 counts = len(stored), len(local), len(stored & unassigned)
-                assert index.get_totals() == (counts[0], counts[0] * size, counts[1], counts[1] * size, counts[2] * size)
+                assert index.get_totals() == (
+                    counts[0],
+                    counts[0] * size,
+                    counts[1],
+                    counts[1] * size,
+                    counts[2] * size,
+                )
 
 
 @pytest.fixture(scope="module")
@@ -183,8 +191,14 @@ def test_only_ended_rounds_move_and_a_read_requests_only_its_range(tmp_path, pro
     (key,) = proxy.minio.list_keys(stored.bucket, large.key.file_name)
     assert proxy.minio.read_object(stored.bucket, key) == contents
 
-    size, byte_count = Geometry(large.entry.blob.header).chunk_bytes, node.archive.get_gauges()["archive_get_bytes_total"]
-    assert asyncio.run(node.read_shard(large.entry.blob, large.key, range(3, 4))).data == data[3 * size : 4 * size]
+    size, byte_count = (
+        Geometry(large.entry.blob.header).chunk_bytes,
+        node.archive.get_gauges()["archive_get_bytes_total"],
+    )
+    assert (
+        asyncio.run(node.read_shard(large.entry.blob, large.key, range(3, 4))).data
+        == data[3 * size : 4 * size]
+    )
     assert node.archive.get_gauges()["archive_get_bytes_total"] - byte_count < 1.1 * size < len(data) / 10
     stored.read()
 
@@ -260,6 +274,9 @@ def test_deletion_spares_objects_whose_names_only_start_alike(proxy, lists_versi
 def test_page_of_another_server_is_neither_an_empty_listing_nor_a_shard(proxy, body):
     store = ObjectStore(proxy.minio.create_settings("bucket", endpoint=proxy.endpoint), "node")
     proxy.alter_reply = lambda *_: (200, [], body)
-    for request in (lambda: store.list_versions(""), lambda: store.read_range("a", 0, memoryview(bytearray(4)))):
+    for request in (
+        lambda: store.list_versions(""),
+        lambda: store.read_range("a", 0, memoryview(bytearray(4))),
+    ):
         with pytest.raises(ArchiveError, match="rejects requests"):
             request()

@@ -92,8 +92,8 @@ def start_cluster(
 
     The --archive options apply to the storage nodes that this command starts.
     """
-    from fedvault.local_cluster.control import start_processes
     from fedvault.local_cluster.archives import create_archive_environment
+    from fedvault.local_cluster.control import start_processes
     from fedvault.local_cluster.directory import ClusterDirectory
     from fedvault.local_cluster.membership import update_processes
 
@@ -104,7 +104,12 @@ def start_cluster(
     update_processes(local_cluster)
     with show_progress("Ready processes") as report:
         started = start_processes(
-            local_cluster, names, wait=not no_wait, timeout=timeout, environment=environment, report_progress=report
+            local_cluster,
+            names,
+            wait=not no_wait,
+            timeout=timeout,
+            environment=environment,
+            report_progress=report,
         )
     running = [item.name for item in local_cluster.select_processes(names) if item.name not in started]
     text = f"{'Started' if no_wait else 'Ready'}: {len(started)} process(es)"

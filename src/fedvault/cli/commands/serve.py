@@ -7,11 +7,13 @@ from typing import TYPE_CHECKING
 
 import click
 
+from fedvault.cli.archive_options import archive_options, format_archive_arguments, list_given_options
 from fedvault.cli.options import DIRECTORY, format_examples, home_option, json_option
 from fedvault.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from fedvault.home.directory import Home
+    from fedvault.services.archive_settings import ArchiveSettings
 
 
 def _check_local_directory(
@@ -23,8 +25,15 @@ def _check_local_directory(
     return directory
 
 
-def _serve_all(home: "Home", directory: Path, machine: int, monitor: str | None, options: list[str]) -> None:
-    """`options` are passed to every server."""
+def _serve_all(
+    home: "Home",
+    directory: Path,
+    machine: int,
+    monitor: str | None,
+    options: list[str],
+    storage_options: list[str],
+) -> None:
+    """`options` are passed to every server, and `storage_options` to the storage nodes."""
     from fedvault.formats.config import format_aggregator_process
     from fedvault.runtime.files import create_directory
     from fedvault.runtime.locks import lock_directory
@@ -36,6 +45,7 @@ def _serve_all(home: "Home", directory: Path, machine: int, monitor: str | None,
             process = format_aggregator_process(machine) if name == "aggregator" else name
             path = select_data_directory(directory, process)
             commands[process] = ["serve", process, home_argument, f"--data-directory={path}", *options]
+            commands[process] += storage_options if name.startswith("storage") else []
         return commands | ({"monitor": ["monitor", home_argument, f"--listen={monitor}"]} if monitor else {})
 
     if not list_server_names(home):
@@ -51,6 +61,8 @@ def _serve_all(home: "Home", directory: Path, machine: int, monitor: str | None,
     epilog=format_examples(
         "serve all --home /etc/fedvault --data-directory /var/lib/fedvault",
         "serve all --home /etc/fedvault --data-directory /var/lib/fedvault --listen 0.0.0.0:7400",
+        "serve all --data-directory /var/lib/fedvault --archive s3://north/fedvault --archive-after 30d "
+        "--archive-endpoint https://s3.north.example",
         "serve validator --home /etc/fedvault --data-directory /var/lib/fedvault/validator",
         "serve storage-2 --home /etc/fedvault --data-directory /mnt/disk2 --listen 0.0.0.0:7400",
         "serve aggregator --machine 2 --home /etc/fedvault --data-directory /var/lib/fedvault/aggregator-2",
@@ -84,6 +96,7 @@ def _serve_all(home: "Home", directory: Path, machine: int, monitor: str | None,
     show_default=True,
 )
 @json_option
+@archive_options
 def serve(
     role: str,
     home: Path,
@@ -94,6 +107,7 @@ def serve(
     monitor: str | None,
     gateway_mbit: int | None,
     log_level: str,
+    archive: "ArchiveSettings | None",
 ) -> None:
     """Run servers until SIGTERM. ROLE is all, validator, aggregator, inspector or storage-N.
 
@@ -109,6 +123,11 @@ def serve(
     from fedvault.services.lifecycle import ServiceOptions
     from fedvault.services.serving import run_service
 
+    if role != "all" and not role.startswith("storage"):
+        if names := list_given_options():
+            raise click.UsageError(f"--{names[0]} is set for {role}, expected the role all or storage-N")
+    elif archive:
+        archive.load_credentials()
     if role == "inspector-worker":
         from fedvault.services.inspector.worker_machine import run_worker_machine
 
@@ -143,11 +162,12 @@ def serve(
             f"--gateway-mbit={gateway_mbit}",
             *([f"--listen={listen}"] if listen else []),
         ]
-        _serve_all(Home(home), data_directory, machine or 0, monitor, arguments)
+        storage_options = format_archive_arguments(archive) if archive else []
+        _serve_all(Home(home), data_directory, machine or 0, monitor, arguments, storage_options)
         return
     key_name = "storage-0" if role == "storage" else role
     options = ServiceOptions(
-        Home(home), key_name, data_directory, listen, machine or 0, gateway_mbit=gateway_mbit
+        Home(home), key_name, data_directory, listen, machine or 0, gateway_mbit=gateway_mbit, archive=archive
     )
     process = format_aggregator_process(machine) if machine else key_name
     configure_logging(f"{options.home.name}-{process}", log_level)

@@ -74,6 +74,9 @@ class Reads:
         self._disk_slots: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_DISK_READS_PER_ORGANIZATION)
         )
+        self._archive_slots: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_DISK_READS_PER_ORGANIZATION)
+        )
         self._pacer_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_PACED_READS_PER_ORGANIZATION)
         )
@@ -82,6 +85,11 @@ class Reads:
         self._model_lock, self._limiter = asyncio.Lock(), ReadLimiter()
         self.freshness = ReplicaFreshness(node.ledger, node.follower, node.start_task)
         self._approvals = AuditorApprovals(node)
+
+    def _select_slots(self, peer: Identity, key: ShardKey) -> asyncio.Semaphore:
+        """A read that waits for a slow archive must not delay the peer's reads of the current round."""
+        slots = self._archive_slots if self._node.is_archived(key) else self._disk_slots
+        return slots[peer.organization, peer.role]
 
     async def _authorize(self, peer: Identity, blob: Blob, report: DamageReport | None) -> None:
         """Raise FedvaultError unless `peer` may read `blob`.
@@ -116,7 +124,7 @@ class Reads:
         if assignment and (assignment.entry.blob, assignment.shard_index) == (blob, shard_index):
             return assignment.key
         shard = node.database.find_unassigned(header.round_id, blob.shard_root, shard_index)
-        if shard is None or node.files.get_size(shard.key) != compute_file_size(header):
+        if shard is None or node.get_stored_size(shard.key) != compute_file_size(header):
             return None
         is_certified = shard.entry is not None or shard.key.generation > 0
         return shard.key if is_certified or not header.is_model else None
@@ -160,7 +168,7 @@ class Reads:
         # that is not assigned, only the verification ties the reader's header to the shard root.
         assignment = self._node.database.find_assignment(get_position(blob.header))
         is_assigned = assignment is not None and (assignment.entry.blob, assignment.key) == (blob, key)
-        async with acquire_reply_slot(self._disk_slots[peer.organization, peer.role]) as release:
+        async with acquire_reply_slot(self._select_slots(peer, key)) as release:
             if peer.role == "storage" and is_assigned and not include_table:
                 return Reply(b"", await self._node.read_unverified_shard(blob, key, stripes), release)
             # A repairer's second read must find the damage that its first one met, so it uses no cache.
@@ -251,7 +259,7 @@ class Reads:
                 await run_outside_turns(
                     node.pacer.wait_for_budget("audit", byte_count, MAX_CHUNK_DELAY_SECONDS)
                 )
-        async with acquire_reply_slot(self._disk_slots[peer.organization, peer.role]) as release:
+        async with acquire_reply_slot(self._select_slots(peer, key)) as release:
             answer, chunk = await node.compute_challenge_answer(request, key, node.node_id), None
             if request.includes_chunk:
                 chunk = await node.read_shard(blob, key, stripes[:1])
@@ -276,7 +284,7 @@ class Reads:
         keys = [
             node.replica.config.nodes[node_id].endpoint.public_key for node_id in assignment.entry.holders
         ]
-        async with self._disk_slots[peer.organization, peer.role]:
+        async with self._select_slots(peer, assignment.key):
             shard = await node.read_shard(blob, assignment.key, range(stripe, stripe + 1))
         # In a thread, this Python code would hold the GIL without being charged to the challenger.
         shared_secrets = list(map(node.key.derive_shared_secret, keys))
