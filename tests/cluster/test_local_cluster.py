@@ -96,7 +96,8 @@ def test_start_follows_governance(create_cluster):
     cluster.kill(replaced.name)
     cluster.run_cli("node", "declare-lost", replaced.name, home="member-01")
     replacement = cluster.run_cli("governance", "add-node", replaced.address, home="member-01")["node"]
-    assert start_cluster() == {replacement}
+    # A lost node returns, and serves its shards, only if it runs. Its member's servers share their port.
+    assert start_cluster() == {replaced.name, replacement}
 
     # The cluster is stopped before it has started these, so only the servers' caches name them.
     create_local_member(cluster, "member-05", "region-f", 1, cluster.spare_ports[2])

@@ -45,8 +45,10 @@ def _list_local_processes(cluster: ClusterDirectory, config: Config, hosts: set[
         for name, endpoint in list_endpoints(member)
         if endpoint.public_key in config.identities
     }
-    used_addresses = {endpoint.address for name, endpoint in endpoints.items() if name not in lost_names}
     for member in config.members:
+        # From version 4, the servers of one member can share a port.
+        own_names = dict(list_endpoints(member)).keys() if config.version > 3 else set()
+        used_addresses = {endpoints[name].address for name in endpoints.keys() - lost_names - own_names}
         home_directory = cluster.get_member_home(member.name)
         for process in list_processes(member, is_aggregator=True) if home_directory.is_dir() else ():
             is_replaced = process.name in lost_names and process.address in used_addresses
