@@ -8,6 +8,7 @@ import shlex
 import shutil
 import subprocess
 import sys
+import sysconfig
 import tempfile
 from collections import defaultdict
 from contextlib import ExitStack, contextmanager, suppress
@@ -16,6 +17,7 @@ from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
+import fedvault
 from fedvault.cli.main import INTERRUPTED_EXIT_STATUS
 from tests.cluster.harness import TIMEOUT, run_cli, wait_until
 
@@ -131,6 +133,24 @@ def test_printed_unit_is_accepted_and_as_confined_as_those_of_the_roles(tmp_path
         assert result.returncode == 0 and str(tmp_path) not in result.stderr, result
 
 
+def create_readable_installation(directory, user):
+    """Return an interpreter and an environment with which `user` runs this fedvault.
+
+    An interpreter or a checkout can be below a private directory, such as root's home. Those get a copy.
+    """
+
+    def get_readable_path(source, name, *ignored_patterns):
+        if not subprocess.run(["test", "-r", source], cwd="/", **user).returncode:
+            return Path(source)
+        return shutil.copytree(source, directory / name, ignore=shutil.ignore_patterns(*ignored_patterns))
+
+    prefix = get_readable_path(sys.base_prefix, "python", "site-packages", "test", "*.a")
+    source = get_readable_path(Path(fedvault.__file__).parents[1], "source")
+    packages = get_readable_path(sysconfig.get_path("purelib"), "packages")
+    variables = {"PYTHONPATH": f"{source}:{packages}", "LD_LIBRARY_PATH": str(prefix / "lib")}
+    return prefix / "bin" / f"python{sysconfig.get_python_version()}", os.environ | variables
+
+
 @pytest.mark.parametrize("kind", ["systemd", "compose"])
 def test_printed_command_completes_a_round_as_another_user(create_cluster, kind):
     """The user reads only what the unit leaves accessible. Without root, it is the test's own user."""
@@ -155,13 +175,13 @@ def test_printed_command_completes_a_round_as_another_user(create_cluster, kind)
         )
         if user:
             subprocess.run(["chown", "-R", f"{OTHER_USER_ID}:{OTHER_USER_ID}", root], check=True)
-            check = ["env", sys.executable, "-c", "import fedvault"]
-            if subprocess.run(check, cwd="/", capture_output=True, **user).returncode:
-                pytest.skip("other users cannot read this installation")
+        python, environment = create_readable_installation(root / "installation", user)
         command = " ".join(arguments).replace("/etc/fedvault", "home").replace("/var/lib/fedvault", "data")
         command = command.replace("0.0.0.0:7400", cluster.select_processes(own_names)[0].address)
         command = re.sub(r"[0-9.]+:7390", f"127.0.0.1:{monitor_port}", command)
-        process = subprocess.Popen([sys.executable, "-m", "fedvault", *command.split()], cwd=root, **user)
+        process = subprocess.Popen(
+            [python, "-m", "fedvault", *command.split()], cwd=root, env=environment, **user
+        )
         stack.enter_context(process)
         stack.callback(process.terminate)
         cluster.get_client().wait_for_model(0, timeout=TIMEOUT)
