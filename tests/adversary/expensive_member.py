@@ -1,7 +1,6 @@
 """An in-memory ledger on which one member spends every budget in the most expensive way that is known."""
 
 from contextlib import suppress
-from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -39,6 +38,7 @@ SPENT_BUDGETS = {
     budgets.KEY_ROTATIONS,
     budgets.GOVERNANCE_BYTES,
     budgets.SHARE_BYTES,
+    budgets.SHARD_LOSSES,
     budgets.RESTARTS,
     budgets.VALIDATOR_KEY_CHANGES,
 }
@@ -246,6 +246,14 @@ class ExpensiveMember:
         signature = consortium.sign(head.config.members_by_name[NAME].admin_key, Tag.REVOCATION, revocation)
         self._commit_block(replace(record, revocation=revocation, signature=signature))
 
+    def _spend_shard_losses(self):
+        """Its node discards shards of the last round, unless `relocate_last_round` has moved them."""
+        config, round_number = self._head.config, self._head.state.round.number - 1
+        for member in config.active_members if round_number else ():
+            entry = repair.get_entry(self.ledger, round_number, member)
+            if config.node_owners[entry.holders[0]].name == NAME and self.get_balance(budgets.SHARD_LOSSES):
+                self._build_and_commit(repair.create_shard_loss_record, entry, 0)
+
     def _end_round(self):
         consortium, head = self._consortium, self._head
         record = consortium.create_model(head)
@@ -274,6 +282,7 @@ class ExpensiveMember:
         first_index = self._head.state.record_count
         for _ in range(round_count):
             self._enlarge_config()
+            self._spend_shard_losses()
             self._spend_node_changes()
             self._spend_empty_starts()
             self._spend_config_changes()
@@ -293,7 +302,8 @@ class ExpensiveMember:
         """Return the bytes that moving the last round's shards through the member's nodes adds."""
         first_index, round_number = self._head.state.record_count, self._head.state.round.number - 1
         route = self._list_node_ids("active")[: MAX_DEPARTURES_PER_SLOT + 1]
-        for source, target in pairwise(route):
+        honest_node_id = self._head.config.members[CODE.shard_count].storage_nodes[0].node_id
+        for source, target in zip(route, [*route[1:], honest_node_id], strict=True):
             # `run_rounds` counts a loss for each config change already.
             self._consortium.commit(
                 self.ledger, repair.create_loss_record(self._consortium, self._head, source)
@@ -302,9 +312,4 @@ class ExpensiveMember:
                 entry = repair.get_entry(self.ledger, round_number, member)
                 move = repair.create_move(self._consortium, self._head, entry, 0, target)
                 self._build_and_commit(repair.create_relocation_record, entry, move)
-        # The validators' move has the larger record, and always ends at another member.
-        for member in (MODEL_MEMBER, *self._head.config.active_members):
-            self._build_and_commit(
-                repair.create_shard_loss_record, repair.get_entry(self.ledger, round_number, member), 0
-            )
         return self._take_byte_count(self._head.state.record_count - first_index)

@@ -1,4 +1,4 @@
-"""Validators move a shard that fails their challenges, and declare no node lost for it."""
+"""Validators move a shard that fails their challenges, and declare only a node lost that loses many."""
 
 import os
 import time
@@ -26,7 +26,7 @@ from tests.support.faulty_servers import (
     wrap_method,
 )
 from tests.support.faulty_storage import discard_chunks
-from tests.support.node_states import read_declarers, run_round_until_uncached
+from tests.support.node_states import read_declarers, read_nodes, run_round_until_uncached
 from tests.support.storage import (
     SMALL_CODE,
     get_gauge,
@@ -197,6 +197,24 @@ def test_node_that_keeps_only_the_hash_tables_loses_those_shards(create_cluster,
     assert not any(name in locate_shards(cluster, 1, member) for member in cluster.members)
     wait_for_full_redundancy(cluster)
     assert list_lost_nodes(cluster) == []
+
+
+def test_node_that_discards_every_shard_is_declared_lost_and_returns_once_it_is_correct(create_cluster):
+    """It passes every probe without a blob, so the test stops it before it has used up its returns."""
+    cluster = create_cluster(6, storage_nodes=1, storage=SMALL_CODE | {"lost_after_seconds": 2})
+    name = "member-03-storage-0"
+    while get_gauge(cluster, name, "shard_count") < 20:
+        cluster.run_round()
+    start_faulty_nodes(cluster, discard_chunks, [name])
+    assert wait_until(lambda: list_lost_nodes(cluster), interval=0.2) == [name]
+    cluster.stop(name)
+    wait_until(lambda: read_nodes(cluster)[name].state == "lost", interval=0.2)
+    wait_for_full_redundancy(cluster)
+    number = cluster.run_round().round_number
+    assert not any(name in locate_shards(cluster, number, member) for member in cluster.members)
+    cluster.start(name)
+    wait_until(lambda: read_nodes(cluster)[name].state == "active", interval=0.2)
+    assert list_lost_nodes(cluster) == [name]
 
 
 def falsify_parity_terms(shard_index):

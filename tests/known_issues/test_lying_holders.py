@@ -58,6 +58,7 @@ def test_move_without_data_leaves_its_shard_pending(store):
 
 @known_issue
 def test_node_that_has_lost_every_shard_to_challenges_gets_no_new_one(store):
+    """With one parity shard, any other member can block a restoration."""
     consortium, ledger = store
     for member in ledger.head.config.trainers:
         entry = get_entry(ledger, 1, member)

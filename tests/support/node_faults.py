@@ -1,7 +1,7 @@
 """A validator's checks of a storage node whose faults follow a schedule, in virtual time."""
 
 import asyncio
-from itertools import accumulate
+from itertools import accumulate, product
 from unittest import mock
 
 from fedvault.errors import UnavailableError
@@ -9,8 +9,26 @@ from fedvault.formats.storage_requests import BlobName, ReportNode
 from fedvault.services.validator import node_check
 from fedvault.services.validator.storage_monitor import StorageMonitor
 from tests.support.consortium import Consortium, get_key
-from tests.support.repair import create_update_on_nodes
+from tests.support.repair import create_shard_loss_record, create_update_on_nodes, get_entry
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
+
+
+def create_store_without_moves():
+    """Return a consortium and its ledger, in which node 0 has lost 16 shards and holds those of round 1.
+
+    Member i has the nodes 2i and 2i + 1, and each update's 2 + 2 shards start on the nodes 0, 2, 4 and 6.
+    """
+    consortium = Consortium(8, parity_shards=2)
+    config, ledger = consortium.genesis.config, consortium.create_ledger()
+    for _ in range(3):
+        head = ledger.head
+        updates = [create_update_on_nodes(consortium, head, name, [0, 2, 4, 6]) for name in config.trainers]
+        consortium.commit(ledger, *updates, consortium.create_close(head))
+        consortium.run_round(ledger)
+    for round_number, member in product((2, 3), config.trainers):
+        entry = get_entry(ledger, round_number, member)
+        consortium.commit(ledger, create_shard_loss_record(consortium, ledger.head, entry, 0))
+    return consortium, ledger
 
 
 def find_first_vote_minute(monkeypatch, faults_by_minute, counts_shard_votes=True, sources=(2, 4, 6)):

@@ -52,6 +52,8 @@ CONFIG_CHANGES = Budget("config changes", capacity=160, refill=1)
 # The account is a storage node, whose change stores only the nodes' states.
 # The refill, two a day, pays for one declaration and one reinstatement.
 NODE_CHANGES = Budget("changes of its own state", capacity=32, refill=1, refill_periods=72)
+# The account is a member, whose nodes have acknowledged these shards and then failed their challenges.
+SHARD_LOSSES = Budget("moves of lost shards", capacity=16, refill=1, refill_periods=6)
 # A member's storage nodes share this budget, so its refill can be fast however many they are.
 SHARED_STARTS = Budget("starts of storage nodes", capacity=128, refill=4)
 # The account is a storage node. It pays while another node's restarts have used up SHARED_STARTS.

@@ -27,6 +27,7 @@ class Table(Enum):
     MASKED_ROUND = b"M"  # round: MaskedRoundEntry
     NODE_STATES = b"N"  # config digest: (digest of its CONFIG row, the nodes' states that this row lacks)
     PARENT_USE = b"P"  # parent fingerprint, member: (task, ledger index) of its latest update
+    UNRECEIPTED = b"R"  # round, shard index, member: the generation that a `shard_loss` has given the shard
     ROUND_KEYS = b"S"  # round, key name and member: the keys that the member has held during the round
     EXECUTION = b"X"  # ledger index: ExecutionEntry; no key part: the latest such index
     AUDIT = b"a"  # round, ledger index: AuditEntry

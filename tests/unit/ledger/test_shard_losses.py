@@ -3,12 +3,17 @@
 import pytest
 from msgspec.structs import replace
 
-from fedvault.errors import IntegrityError
+from fedvault.errors import IntegrityError, RefusedError
+from fedvault.ledger.budgets import SHARD_LOSSES
+from fedvault.ledger.storage.repair import find_liable_member
 from fedvault.ledger.transition import DuplicateRecordError
 from tests.support.blocks import list_committed_blocks
 from tests.support.governance import create_tick
 from tests.support.ledger_scenario import Scenario
+from tests.support.node_faults import create_store_without_moves
 from tests.support.repair import (
+    create_move,
+    create_relocation_record,
     create_shard_loss_record,
     create_state_record,
     create_update_on_nodes,
@@ -91,3 +96,40 @@ def test_blob_whose_holders_all_keep_failing_has_four_moves_for_each_shard(scena
         scenario.commit(scenario.create_loss(index % 3))
         assert len({node_id // 2 for node_id in scenario.entry.holders}) == 3
     scenario.assert_refused(scenario.create_loss(), match="already moved 12 times")
+
+
+def test_member_pays_for_16_lost_shards_and_regains_one_move_every_6_periods():
+    consortium, ledger = create_store_without_moves()
+    record = create_shard_loss_record(consortium, ledger.head, get_entry(ledger, 1, "member-00"), 0)
+    with pytest.raises(RefusedError, match="member-00 has 0 of its 16 moves of lost shards"):
+        ledger.check_record(record)
+    ledger.check_record(create_shard_loss_record(consortium, ledger.head, record.claim.entry, 1))
+    while ledger.head.state.period % 6:
+        consortium.commit(ledger, create_tick(consortium, ledger.head))
+    consortium.commit(ledger, create_shard_loss_record(consortium, ledger.head, record.claim.entry, 0))
+    assert SHARD_LOSSES.get_balance(ledger.tables, ledger.head.state.period, "member-00") == 0
+
+
+def test_only_a_shard_with_its_holders_receipt_counts_against_that_member():
+    consortium, ledger = create_store_without_moves()
+
+    def create_loss():
+        return create_shard_loss_record(consortium, ledger.head, get_entry(ledger, 1, "member-00"), 1)
+
+    def get_liable_member():
+        return find_liable_member(ledger.tables, ledger.head.config, create_loss().claim)
+
+    assert get_liable_member() == "member-01"
+    consortium.commit(ledger, create_loss())
+    assert get_liable_member() is None
+    entry = get_entry(ledger, 1, "member-00")
+    consortium.commit(ledger, create_state_record(consortium, ledger.head, entry.holders[1], "draining"))
+    move = create_move(consortium, ledger.head, entry, 1, 2)
+    consortium.commit(ledger, create_relocation_record(consortium, ledger.head, entry, move))
+    assert get_liable_member() == "member-01"
+
+
+def test_shard_whose_restoration_one_member_can_block_counts_against_nobody(scenario):
+    """The code has one parity shard."""
+    scenario.commit(scenario.create_loss())
+    assert SHARD_LOSSES.get_usage(scenario.ledger.tables, SENDER) == 0

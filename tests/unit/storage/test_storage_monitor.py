@@ -10,14 +10,14 @@ import pytest
 from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import SetParameters
-from fedvault.formats.repair import LossClaim, NodeStateChange
+from fedvault.formats.repair import LossClaim, NodeStateChange, ShardLossClaim
 from fedvault.formats.storage_requests import BlobName, DateNodeChange, ReportNode
 from fedvault.network.pool import ConnectionPool
 from fedvault.services.validator import node_check
 from fedvault.services.validator.storage_monitor import StorageMonitor
 from tests.support.consortium import Consortium, get_key
 from tests.support.governance import commit_changes
-from tests.support.node_faults import find_first_vote_minute
+from tests.support.node_faults import create_store_without_moves, find_first_vote_minute
 from tests.support.repair import create_loss_record, create_state_record, create_update_on_nodes
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
@@ -63,6 +63,20 @@ def test_vote_needs_one_fault_that_lasts_for_lost_after_seconds(monkeypatch, fau
 
 def test_failed_challenges_give_no_vote_against_the_node(monkeypatch):
     assert find_first_vote_minute(monkeypatch, [1] * 1440, counts_shard_votes=False) is None
+
+
+@pytest.mark.parametrize(("node_id", "expected_type"), [(0, LossClaim), (2, ShardLossClaim)])
+def test_lost_shard_counts_against_the_node_once_its_member_has_no_moves(monkeypatch, node_id, expected_type):
+    monkeypatch.setattr(node_check, "probe_node", mock.AsyncMock(side_effect=UnavailableError("no shard")))
+    monkeypatch.setattr(node_check, "find_confirming_holders", mock.AsyncMock(return_value=[4, 6]))
+    (_, ledger), name = create_store_without_moves(), BlobName(1, "member-00")
+    check = node_check.NodeCheck(ledger, None, get_key("member-01", "validator").public_key, node_id)
+    check.add_report(ledger.head.config.identities[get_key("member-02", "storage-0").public_key], name)
+    for elapsed_seconds in (0, 1799):
+        asyncio.run(check.check_shards(elapsed_seconds))
+    assert check.overdue_claims == {}
+    asyncio.run(check.check_shards(1))
+    assert type(check.overdue_claims[name]) is expected_type
 
 
 def test_shard_without_enough_sources_gets_no_vote(monkeypatch):

@@ -1,7 +1,8 @@
 """Rules for a storage node's state.
 
 The owner's admin key sets any state, which then stays. The validators declare a node lost that fails their
-probes, and it reinstates itself once it passes them. `ledger.v3.node_states` has the rules of version 3.
+probes, or that loses shards beyond SHARD_LOSSES, and it reinstates itself once it passes their probes.
+`ledger.v3.node_states` has the rules of version 3.
 """
 
 from msgspec.structs import replace

@@ -19,10 +19,11 @@ from fedvault.formats.repair import (
 from fedvault.formats.state import BlobEntry
 from fedvault.formats.v1 import Version1RelocationRecord
 from fedvault.ledger.access.authorization import check_receipt
+from fedvault.ledger.budgets import SHARD_LOSSES
 from fedvault.ledger.storage.node_states import check_vote_period, check_votes, get_node_owner
 from fedvault.ledger.storage.placement import count_by_owner, rank_nodes, select_nodes
 from fedvault.ledger.storage.repairers import list_former_readers, select_repairers
-from fedvault.ledger.tables import Table, build_key
+from fedvault.ledger.tables import Table, Tables, build_key
 from fedvault.ledger.transition import Transition
 
 # A member takes no more shards of a blob once this many, times `member_cap`, have moved off its nodes.
@@ -210,6 +211,25 @@ def select_substitute(consortium_id: bytes, config: Config, claim: ShardLossClai
     return node_id
 
 
+def _build_unreceipted_key(claim: ShardLossClaim) -> bytes:
+    header = claim.entry.blob.header
+    return build_key(Table.UNRECEIPTED, header.round_id, claim.shard_index, header.member)
+
+
+def find_liable_member(tables: Tables, config: Config, claim: ShardLossClaim) -> str | None:
+    """Return the holder's member, whose SHARD_LOSSES pays for the move, unless others can cause the fault.
+
+    They can if the holder has never signed a receipt for the shard, or if one other member has enough of the
+    blob's shards to block its restoration.
+    """
+    entry, index = claim.entry, claim.shard_index
+    owner, counts = config.node_owners[entry.holders[index]].name, count_by_owner(config, entry.holders)
+    del counts[owner]
+    is_blockable = max(counts.values(), default=0) >= entry.blob.header.code.parity_shards
+    is_unreceipted = tables.get(_build_unreceipted_key(claim), int) == entry.generations[index]
+    return None if is_blockable or is_unreceipted else owner
+
+
 def apply_shard_loss(transition: Transition, record: ShardLossRecord) -> None:
     claim, entry, state = record.claim, record.claim.entry, transition.state
     key = build_key(Table.BLOB, entry.blob.header.round_id, entry.blob.header.member)
@@ -222,6 +242,8 @@ def apply_shard_loss(transition: Transition, record: ShardLossRecord) -> None:
     node_id = select_substitute(transition.genesis.consortium_id, transition.config, claim, state.period)
     values: list[object] = [((claim, record.period), time_ms) for time_ms in record.times_ms]
     check_votes(transition, Tag.SHARD_LOSS, values, record.votes)
-    transition.tables.put(
-        key, apply_moves(transition.config, entry, [Move(claim.shard_index, Receipt(node_id, b""))])
-    )
+    if transition.has_history and (member := find_liable_member(transition.tables, transition.config, claim)):
+        SHARD_LOSSES.charge(transition, member)
+    moved = apply_moves(transition.config, entry, [Move(claim.shard_index, Receipt(node_id, b""))])
+    transition.tables.put(key, moved)
+    transition.tables.put(_build_unreceipted_key(claim), moved.generations[claim.shard_index])

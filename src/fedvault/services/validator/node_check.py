@@ -4,16 +4,18 @@ import asyncio
 from collections import deque
 from contextlib import suppress
 
-from fedvault.errors import FedvaultError
+from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader
-from fedvault.formats.config import Identity
-from fedvault.formats.repair import ShardLossClaim
+from fedvault.formats.config import Config, Identity
+from fedvault.formats.repair import LossClaim, ShardLossClaim
 from fedvault.formats.round_records import ModelRecord
 from fedvault.formats.state import BlobEntry, RoundState
 from fedvault.formats.storage_requests import BlobName
+from fedvault.ledger.budgets import SHARD_LOSSES
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.prover import read_record_block
-from fedvault.ledger.storage.repair import select_substitute
+from fedvault.ledger.storage.node_states import create_loss_claim
+from fedvault.ledger.storage.repair import find_liable_member, select_substitute
 from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.training.masked_rows import find_masked_round
 from fedvault.ledger.transition import find_finished_task
@@ -43,7 +45,7 @@ class NodeCheck:
         # The queue of the failing blobs that nodes have reported, with the duration of each one's collection.
         self._collected_seconds: dict[BlobName, float] = {}
         # The shards that have failed for `lost_after_seconds`, and that the other holders could rebuild.
-        self.overdue_claims: dict[BlobName, ShardLossClaim] = {}
+        self.overdue_claims: dict[BlobName, ShardLossClaim | LossClaim] = {}
 
     @property
     def has_reports(self) -> bool:
@@ -149,7 +151,19 @@ class NodeCheck:
             )
             if len(sources) < claim.entry.blob.header.code.data_shards:
                 return self._discard_blob(name)
-            self.overdue_claims[name] = claim
+            self.overdue_claims[name] = self._find_node_claim(claim, config) or claim
+
+    def _find_node_claim(self, claim: ShardLossClaim, config: Config) -> LossClaim | None:
+        """Return the claim against the whole node, if its member cannot pay for the move of `claim`.
+
+        `config` precedes the failed challenge, so a reinstatement after that challenge voids the claim.
+        """
+        tables, period = self._ledger.tables, self._ledger.head.state.period
+        member = find_liable_member(tables, config, claim)
+        if member and not SHARD_LOSSES.get_balance(tables, period, member):
+            with suppress(RefusedError):
+                return create_loss_claim(config, claim.epoch, self._node_id)
+        return None
 
     def _discard_blob(self, name: BlobName) -> None:
         self._failed_seconds.pop(name, None)

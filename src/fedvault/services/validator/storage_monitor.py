@@ -2,6 +2,7 @@
 
 A report is only a hint. A validator votes once each of its own probes has found the same fault for
 `lost_after_seconds`. A node that is not ready is declared lost, and a shard that fails its challenges moves.
+Once the node's member has used up SHARD_LOSSES, such a shard gets its node declared lost instead.
 An outage only pauses a shard's timer. The validators to which a storage node reported collect the quorum.
 """
 
@@ -113,8 +114,8 @@ class StorageMonitor:
         """Return what this validator votes for in reply to `report`, if anything."""
         head, watch = self._ledger.head, self._watches[report.node_id]
         if report.blob:
-            shard_claim = watch.check.overdue_claims.get(report.blob)
-            return (Tag.SHARD_LOSS, shard_claim) if shard_claim else None
+            claim = watch.check.overdue_claims.get(report.blob)
+            return claim and (Tag.NODE_LOSS if isinstance(claim, LossClaim) else Tag.SHARD_LOSS, claim)
         if watch.overdue_sequence == head.config.nodes[report.node_id].reinstatement_count:
             with suppress(RefusedError):
                 return Tag.NODE_LOSS, create_loss_claim(head.config, head.state.epoch, report.node_id)
@@ -185,7 +186,8 @@ class StorageMonitor:
             votes = await collect_timed_votes(self._consortium_id, config, tag, (claim, period), request_vote)
             name = config.nodes[report.node_id].name
             if isinstance(claim, LossClaim):
-                logger.warning("declaring %s lost: a quorum's probes keep failing", name)
+                checks = "challenges" if report.blob else "probes"
+                logger.warning("declaring %s lost: a quorum's %s keep failing", name, checks)
                 await self._submit_record(self._key.public_key, ExpiringNodeLossRecord(claim, *votes, period))
             elif claim:
                 blob = describe_blob(claim.entry.blob.header)
