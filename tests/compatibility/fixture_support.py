@@ -32,6 +32,7 @@ ADDED_KEY_PATTERNS = {
         *MASKING_KEY_PATTERNS,
     ),
     "0.3.0": MASKING_KEY_PATTERNS,
+    "0.4.0": (),
 }
 # Each description that a release recorded, and today's JSON text for it.
 CHANGED_TEXTS = {

@@ -12,10 +12,11 @@ from fedvault.formats.records import UPGRADE_TYPES
 from fedvault.ledger.chain import Ledger
 from fedvault.ledger.rules import RULES_BY_VERSION
 from tests.compatibility.stored_chains import read_chain, read_chain_bytes
+from tests.compatibility.write_fixture import RELEASES
 from tests.support.consortium import Consortium, create_member, get_key
 from tests.support.memory_store import MemoryStore
 
-pytestmark = pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+pytestmark = pytest.mark.parametrize("release", RELEASES)
 
 
 def test_chain_has_every_kind_of_record_and_keeps_its_encoding(release):
@@ -35,7 +36,7 @@ def test_audit_executes_the_chain_with_its_signatures(release):
 
 def test_chain_upgrades_and_continues(release):
     genesis, batch = read_chain(release)
-    ledger, consortium = Ledger(genesis, MemoryStore()), Consortium(7)
+    ledger, consortium = Ledger(genesis, MemoryStore()), Consortium(7, privacy=genesis.config.rounds.privacy)
     ledger.apply_batch(batch)
     consortium.genesis, consortium.consortium_id = genesis, genesis.consortium_id
     # The chains also name these keys.

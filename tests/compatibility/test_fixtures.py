@@ -25,6 +25,7 @@ from tests.compatibility.fixture_support import (
 from tests.compatibility.write_fixture import (
     ENCRYPTED_MEMBER,
     FIXTURE_DIRECTORY,
+    RELEASES,
     SLICED_TASK,
     describe_history,
     open_cluster,
@@ -44,7 +45,7 @@ FIXTURE_SHA256 = {
 }
 
 
-@pytest.fixture(params=FIXTURE_SHA256)
+@pytest.fixture(params=RELEASES)
 def release(request):
     return request.param
 
@@ -106,13 +107,18 @@ def test_cluster_serves_and_repairs_its_history_and_runs_another_round(release, 
         assert outcomes == ["model", "model", third, "cancelled", *["model"] * (model.round_number - 4)]
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", RELEASES[1:])
 def test_tasks_tags_and_keys_of_a_release_continue(directory):
     with open_cluster(directory / "cluster") as cluster:
         cluster.start()
         client = cluster.get_client("auditor-1")
         assert (client.get_model(tag="kept").round_number, client.get_model().plan.steps) == (2, 30)
-        assert client.get_update(1, "member-00").tensors
+        reader = (
+            cluster.get_client("member-00").open_update
+            if cluster.genesis.config.is_masked
+            else client.get_update
+        )
+        assert client.get_update(1, "member-00").payload and reader(1, "member-00").tensors
         with pytest.raises(RefusedError, match="is withdrawn"):
             client.get_model(tag="withdrawn")
         with pytest.raises(RefusedError, match="has erased"):

@@ -1,21 +1,25 @@
-"""`python -m tests.compatibility.write_fixture VERSION` stores what this release writes.
+"""`python -m tests.compatibility.write_fixture VERSION` stores a cluster and a chain of this release.
 
-Run it once for each release that changes a stored format. Never replace the fixture of a published release.
+Run it once for each release that changes a stored format, and add the line that it prints to FIXTURE_SHA256.
+The other tests find both files by themselves. Never replace the fixture of a published release.
 """
 
 import json
 import os
 import shutil
 import socket
+import subprocess
 import sys
 import tarfile
 import tempfile
 from contextlib import ExitStack, contextmanager
+from hashlib import sha256
 from pathlib import Path
 
 import pytest
 
 from fedvault import RefusedError
+from fedvault.formats.config import LEDGER_VERSION
 from fedvault.formats.plans import Plan
 from fedvault.founding.settings import convert_settings
 from fedvault.home.directory import read_genesis
@@ -42,6 +46,8 @@ from tests.cluster.task_support import PARTICIPANT_OPTIONS, PARTICIPANTS
 from tests.support.storage import wait_for_full_redundancy
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
+CHAIN_DIRECTORY = Path(__file__).parent / "chains"
+RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in FIXTURE_DIRECTORY.glob("*.tar.xz"))
 MEMBERS = [f"member-{index:02}" for index in range(4)]
 SLICED_TASK, ENCRYPTED_MEMBER = "sliced", MEMBERS[3]
 # The genesis fixes the addresses. No other cluster uses this loopback address, or ports below 10000.
@@ -84,7 +90,7 @@ def _create_history(cluster):
         client.submit_update(other_update, 2, timeout=TIMEOUT, skip_checks=True)
     client.revoke_update(2, "wrong data set")
     cluster.run_cli("keys", "rotate", "validator", "submit", home=MEMBERS[1])
-    execute_proposal(cluster, "--weight", MEMBERS[2], "3", "--rotate-group-key", "updates")
+    execute_proposal(cluster, "--weight", MEMBERS[2], "2", "--rotate-group-key", "models")
     complete_key_rotation(cluster)
     cluster.run_round(MEMBERS[1:])
 
@@ -111,13 +117,17 @@ def _create_release_history(cluster):
 
 
 def _create_tasks(cluster, directory):
-    """Finish one task, and leave another, of two slices, with one update in its second round."""
+    """Finish a plaintext task, and leave a masked one, of two slices, with one update in its second round."""
     layout = json.loads(write_sliced_layout(directory, 2).read_text())
     (sliced_path := directory / "sliced.json").write_text(json.dumps(layout | {"dtype": "float16"}))
     # The code 4+2 halves the size of the shards, which do not compress.
     execute_proposal(cluster, "--set", "data_shards", 4, "--set", "parity_shards", 2, "--accept-risks")
-    for name, path in (("finished", write_small_layout(directory)), (SLICED_TASK, sliced_path)):
-        execute_proposal(cluster, "--create-task", name, "--layout", path, *PARTICIPANT_OPTIONS)
+    for name, path, privacy in (
+        ("finished", write_small_layout(directory), "plaintext"),
+        (SLICED_TASK, sliced_path, "masked"),
+    ):
+        options = ("--layout", path, "--privacy", privacy, "--accept-risks", *PARTICIPANT_OPTIONS)
+        execute_proposal(cluster, "--create-task", name, *options)
         cluster.run_round(PARTICIPANTS, name)
     execute_proposal(cluster, "--finish-task", "finished")
     client = cluster.get_client(PARTICIPANTS[0], SLICED_TASK)
@@ -134,6 +144,7 @@ def _write_exports(cluster, directory):
         "rollback": ("export", "--round", 4, "--last-round", 5),
         "task": ("export", "--task", "finished", "--round", 1),
         "certificate": ("export-certificate", "--round", 3, "--member", MEMBERS[1]),
+        "proof": ("export", "--round", 1, "--proof-only"),
         "record": ("export-record", "--index", 0),
     }.items():
         cluster.run_cli("audit", *arguments, "--output", directory / name)
@@ -217,6 +228,9 @@ def write_fixture(directory, output_path):
 
 
 if __name__ == "__main__":
-    FIXTURE_DIRECTORY.mkdir(exist_ok=True)
+    release = sys.argv[1]
     with tempfile.TemporaryDirectory() as name:
-        write_fixture(Path(name), FIXTURE_DIRECTORY / f"{sys.argv[1]}.tar.xz")
+        write_fixture(Path(name), fixture_path := FIXTURE_DIRECTORY / f"{release}.tar.xz")
+    module = f"tests.compatibility.chains.write_version_{LEDGER_VERSION}_chain"
+    subprocess.run([sys.executable, "-m", module, CHAIN_DIRECTORY / f"{release}.msgpack.xz"], check=True)
+    print(f'    "{release}": "{sha256(fixture_path.read_bytes()).hexdigest()}",')
