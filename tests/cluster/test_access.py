@@ -47,8 +47,9 @@ def test_key_without_a_network_role_gets_nothing(ended, key_name):
         assert get_error_code(load_key(cluster, SENDER, "client"), endpoint, requests.GetStatus()) is None
 
 
-@pytest.mark.plaintext("it needs a readable update")
+@pytest.mark.parametrize("module_privacy", PRIVACIES[::-1], indirect=True, scope="module")
 def test_requests_need_their_role(ended):
+    """With masks, every member aggregates, and every participant may read an update's masked words."""
     cluster, config = ended.cluster, ended.cluster.genesis.config
     located, manifest = find_record(ended, SENDER), find_record(ended, "").proof.record.attested.manifest
     blob, holder = located.proof.record.signed.statement.blob, config.nodes[located.holders[0]].endpoint
@@ -64,6 +65,12 @@ def test_requests_need_their_role(ended):
         "aggregator": load_key(cluster, "member-01", "aggregator"),
         "unselected aggregator": load_key(cluster, COMPETITOR, "aggregator"),
     }
+    if config.is_masked:
+        del keys["unselected aggregator"]
+        keys["inspector"] = load_key(cluster, "inspector-0", "inspector")
+    update_readers, chunk_readers = (
+        ({"auditor", "member"}, {"validator"}) if config.is_masked else ({"auditor"}, set())
+    )
     model_holder = config.nodes[find_record(ended, "").holders[0]].endpoint
     model_read = requests.ReadShard(manifest.model.blob, 0, 0, 0, True)
     # Aggregators lose access to an update when its holder learns that the round has ended.
@@ -71,10 +78,10 @@ def test_requests_need_their_role(ended):
     for endpoint, request, expected_roles in [
         (validator, Envelope(()), {"validator"}),
         (validator, storage_requests.ReportNode(located.holders[0], None), {"validator", "storage"}),
-        (holder, read, {"auditor"}),
+        (holder, read, update_readers),
         (model_holder, model_read, {"member", "auditor", "aggregator"}),
         (holder, storage_requests.ChallengeShard(blob, 0, 0, 1, bytes(32)), {"validator", "storage"}),
-        (holder, storage_requests.ChallengeShard(blob, 0, 0, 1, bytes(32), True), set()),
+        (holder, storage_requests.ChallengeShard(blob, 0, 0, 1, bytes(32), True), chunk_readers),
         (
             model_holder,
             storage_requests.ChallengeShard(model_read.blob, 0, 0, 1, bytes(32), True),

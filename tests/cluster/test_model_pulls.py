@@ -12,19 +12,32 @@ from fedvault.formats.blobs import MODEL_MEMBER, Receipt, ReceiptClaim, list_hol
 from fedvault.formats.encoding import Tag
 from fedvault.formats.model_requests import ModelTable, PullModelShard, ReadModelShard
 from fedvault.formats.requests import ReadShard
-from fedvault.formats.round_records import DecisionRecord, ModelRecord
-from fedvault.formats.statements import ManifestInput, MemberSignature, PublishedManifest
+from fedvault.formats.round_records import DecisionRecord, MaskedModelRecord, ModelRecord
+from fedvault.formats.statements import Manifest, ManifestInput, MemberSignature, PublishedManifest
 from fedvault.home.directory import Home
 from fedvault.ledger.access.authorization import check_receipt
 from fedvault.ledger.storage.model_holders import ModelHolders
+from fedvault.masking.decision import decide_masked_round
+from fedvault.masking.seeds import list_released_seeds, select_seeds
 from fedvault.network.server import Reply, Server
 from fedvault.runtime.tasks import start_tasks
 from fedvault.services.lifecycle import ServiceOptions
-from tests.cluster.harness import TIMEOUT, wait_until
-from tests.support.crafted_blobs import NODE, SENDER, EncodedBlob, call_node, get_error_code, list_round_files
+from tests.cluster.governance_support import read_head
+from tests.cluster.harness import PRIVACIES, TIMEOUT, wait_until
+from tests.support.crafted_blobs import (
+    NODE,
+    SENDER,
+    EncodedBlob,
+    call_node,
+    get_error_code,
+    list_round_files,
+    submit_record,
+)
+from tests.support.faulty_rounds import ControlledRound
+from tests.support.masked_rounds import craft_valid_update
 from tests.support.storage import get_endpoint, load_key
 
-pytestmark = pytest.mark.plaintext("the crafted manifests are those of plaintext rounds")
+pytestmark = pytest.mark.parametrize("privacy", PRIVACIES)
 
 
 class FakeAggregators:
@@ -60,7 +73,7 @@ class FakeAggregators:
         signature = load_key(self.cluster, signer, "aggregator").sign(
             Tag.SHARD_PERMIT, self.model.consortium_id, value
         )
-        table = ModelTable(attested or self.model.attest(2), self.model.table)
+        table = ModelTable(attested or self.model.attest(), self.model.table)
         return PullModelShard(table, shard_index, MemberSignature(signer, signature))
 
     def request_pull(self, request, node=NODE, caller=None):
@@ -87,11 +100,15 @@ def aggregators(cluster):
 
 def test_invalid_pulls_read_nothing_and_leave_no_file(cluster, aggregators):
     create_request, valid = aggregators.create_request, aggregators.create_request()
+    # With masks, every member aggregates.
+    outsider_requests = [
+        create_request(signer=name) for name in cluster.members if name not in aggregators.names
+    ]
     for expected_code, request, caller in [
-        ("unauthorized", create_request(attested=aggregators.model.attest(1)), None),
+        ("unauthorized", create_request(attested=aggregators.model.attest(missing_count=1)), None),
         ("unauthorized", valid, (SENDER, "client")),
         ("unauthorized", valid, ("member-01", "aggregator")),
-        ("unauthorized", create_request(signer="member-03"), None),
+        *(("unauthorized", request, None) for request in outsider_requests),
         ("unauthorized", replace(valid, shard_index=1), None),
         ("invalid_input", create_request(len(aggregators.model.shards)), None),
         ("invalid_input", replace(valid, table=replace(valid.table, hashes=valid.table.hashes[::-1])), None),
@@ -159,13 +176,23 @@ def test_used_up_permit_does_not_fail_the_request_of_another_aggregator(cluster,
 
 
 def close_round(cluster):
-    """Return the inputs of round 1."""
-    inputs = []
-    for member in cluster.members:
-        certificate = cluster.get_client(member).submit_update(cluster.create_update(member, 1), 1)
-        inputs.append(ManifestInput(member, bytes.fromhex(certificate.fingerprint), 1, 1.0))
+    """Return the decision of round 1, and its released seeds if it is masked."""
+    current = ControlledRound(cluster)
+    updates = {member: craft_valid_update(current, member) for member in cluster.members}
+    for update in updates.values():
+        submit_record(cluster, update.create_record())
     wait_until(lambda: cluster.get_client().get_round(1).state == "closed")
-    return tuple(inputs)
+    head = read_head(cluster)
+    config, round_state = head.round_config, head.state.round
+    if not config.is_masked:
+        inputs = tuple(
+            ManifestInput(item.member, item.fingerprint, 1, 1.0) for item in round_state.get_input_set()
+        )
+        return Manifest(1, round_state.parent.fingerprint, config.rule, inputs, (), None), None
+    maskings = {member: update.masked.masking for member, update in updates.items()}
+    released = list_released_seeds(current.parameters, maskings)
+    seeds = b"".join(select_seeds(updates[member].masked.seeds, items) for member, items in released.items())
+    return decide_masked_round(round_state, config, current.parameters, maskings, {}), seeds
 
 
 def list_default_holders(cluster):
@@ -191,7 +218,7 @@ def test_default_holders_read_from_the_decision_on_and_sign_only_for_the_atteste
     cluster, aggregators
 ):
     """The first holder's early read gets wrong chunks."""
-    attested, holders = aggregators.model.attest(2, close_round(cluster)), list_default_holders(cluster)
+    attested, holders = aggregators.model.attest(close_round(cluster)[0]), list_default_holders(cluster)
     client, early_reads, permitted_reads = cluster.get_client(), set(), set()
 
     async def read(name, request):
@@ -211,7 +238,8 @@ def test_default_holders_read_from_the_decision_on_and_sign_only_for_the_atteste
 
 def test_model_is_served_only_once_certified(cluster, aggregators):
     winner, loser = (EncodedBlob(cluster, member="", seed=seed) for seed in range(2))
-    attested = winner.attest(2, close_round(cluster))
+    decision, seeds = close_round(cluster)
+    attested = winner.attest(decision)
     holder, *_ = holders = list_default_holders(cluster)
     receipts = tuple(
         aggregators.request_pull(aggregators.create_request(index, name, attested=attested), name)
@@ -238,7 +266,7 @@ def test_model_is_served_only_once_certified(cluster, aggregators):
         name, value = attested.attestations[0].member, (winner.blob, list_holders(receipts))
         publisher = sign_value(cluster, name, Tag.MODEL_HOLDERS, value)
         published = PublishedManifest(attested.manifest, attested.attestations, publisher)
-        record = ModelRecord(published, receipts)
+        record = MaskedModelRecord(published, receipts, seeds) if seeds else ModelRecord(published, receipts)
         async with start_tasks(read_shard(winner), read_shard(loser)) as reads:
             assert not (await asyncio.wait(reads, timeout=1))[0]
             await client.session.ledger.submit_record(record)

@@ -23,7 +23,7 @@ from fedvault.local_cluster.bench.scenario import run_benchmark_cluster
 from fedvault.remote import validators
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.services.storage import freshness
-from tests.cluster.harness import TIMEOUT, write_small_layout
+from tests.cluster.harness import PRIVACIES, TIMEOUT, write_small_layout
 from tests.support.faulty_servers import spawn_faulty, wrap_method
 
 ROUND_COUNT = 3
@@ -31,9 +31,9 @@ LONG_DELAY_SECONDS = 3600.0
 MIN_HEDGE_SECONDS = 0.75
 # Each process creates an empty file named ROLE-SECONDS there for each hedge interval that it uses.
 HEDGE_DIRECTORY_VARIABLE = "ROUND_COSTS_HEDGE_DIRECTORY"
-# By member count. Bytes are multiples of the update's 4 MB.
+# By privacy and member count. Bytes are multiples of the update's 4 MB.
 BOUNDS = {
-    7: {
+    ("plaintext", 7): {
         "validator requests": 85,
         "storage requests": 200,
         "aggregator requests": 70,
@@ -42,7 +42,7 @@ BOUNDS = {
         "storage sent_bytes": 5.5,
         "aggregator received_bytes": 4.0,
     },
-    14: {
+    ("plaintext", 14): {
         "validator requests": 160,
         "storage requests": 400,
         "aggregator requests": 140,
@@ -50,6 +50,26 @@ BOUNDS = {
         "member received_bytes": 1.5,
         "storage sent_bytes": 7.5,
         "aggregator received_bytes": 6.5,
+    },
+    ("masked", 7): {
+        "validator requests": 85,
+        "storage requests": 200,
+        "aggregator requests": 180,
+        "inspector requests": 4,
+        "member sent_bytes": 2.2,
+        "member received_bytes": 0.75,
+        "storage sent_bytes": 4.5,
+        "aggregator received_bytes": 4.5,
+    },
+    ("masked", 14): {
+        "validator requests": 160,
+        "storage requests": 400,
+        "aggregator requests": 290,
+        "inspector requests": 9,
+        "member sent_bytes": 2.0,
+        "member received_bytes": 0.75,
+        "storage sent_bytes": 4.5,
+        "aggregator received_bytes": 4.5,
     },
 }
 # Consensus messages follow the round's duration, not its work.
@@ -104,7 +124,7 @@ class WastefulMemberGroup(UntimedMemberGroup):
 
 
 @contextmanager
-def start_benchmark(directory, member_count, create_group=UntimedMemberGroup):
+def start_benchmark(directory, privacy, member_count, create_group=UntimedMemberGroup):
     members = tuple(MemberSettings(f"member-{index:02}", storage_nodes=2) for index in range(member_count))
     layout = write_small_layout(directory, 2**17)
     (hedge_directory := directory / "hedges").mkdir()
@@ -115,7 +135,7 @@ def start_benchmark(directory, member_count, create_group=UntimedMemberGroup):
         mock.patch.object(observers, "POLL_INTERVAL_SECONDS", LONG_DELAY_SECONDS),
         mock.patch.object(Benchmark, "start_members", partialmethod(Benchmark.start_members, create_group)),
         run_benchmark_cluster(
-            ConsortiumSettings(members, aggregation=AggregationSettings(privacy="plaintext")),
+            ConsortiumSettings(members, aggregation=AggregationSettings(privacy=privacy)),
             layout,
             directory / "cluster",
             ROUND_COUNT,
@@ -139,11 +159,14 @@ def measure_costs(benchmark):
 
 def find_excess_costs(benchmark):
     rounds = [measure_costs(benchmark) for _ in range(ROUND_COUNT)]
-    bounds = BOUNDS[len(benchmark.member_times)]
+    config = benchmark.genesis.config
+    bounds = BOUNDS[config.rounds.privacy, len(benchmark.member_times)]
     costs = {name: min(entry[name] for entry in rounds) for name in bounds}
     print(costs)
     # A counter that stopped counting must not pass: every update is sent, stored, read and announced.
-    assert min(costs.values()) >= 0.9, costs
+    # A masked round's model arrives as a delta of half the size.
+    minimums = dict.fromkeys(costs, 0.9) | {"member received_bytes": 0.45 if config.is_masked else 0.9}
+    assert all(costs[name] >= minimum for name, minimum in minimums.items()), costs
     return {name: cost for name, cost in costs.items() if cost > bounds[name]}
 
 
@@ -153,13 +176,14 @@ def check_hedge_intervals():
     assert [(role, seconds) for role, seconds in intervals if float(seconds) < MIN_HEDGE_SECONDS] == []
 
 
-@pytest.mark.parametrize("member_count", BOUNDS)
-def test_requests_and_bytes_for_each_update_are_bounded(tmp_path, member_count):
-    with start_benchmark(tmp_path, member_count) as benchmark:
+@pytest.mark.parametrize(("privacy", "member_count"), BOUNDS)
+def test_requests_and_bytes_for_each_update_are_bounded(tmp_path, privacy, member_count):
+    with start_benchmark(tmp_path, privacy, member_count) as benchmark:
         assert find_excess_costs(benchmark) == {}
         check_hedge_intervals()
 
 
-def test_planted_polls_and_downloads_exceed_the_bounds(tmp_path):
-    with start_benchmark(tmp_path, min(BOUNDS), WastefulMemberGroup) as benchmark:
+@pytest.mark.parametrize("privacy", PRIVACIES)
+def test_planted_polls_and_downloads_exceed_the_bounds(tmp_path, privacy):
+    with start_benchmark(tmp_path, privacy, 7, WastefulMemberGroup) as benchmark:
         assert find_excess_costs(benchmark).keys() >= {"validator requests", "member received_bytes"}

@@ -4,6 +4,7 @@ import pytest
 from blake3 import blake3
 from msgspec.structs import replace
 
+from fedvault.aggregation.partitions import plan_partitions
 from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import Blob, BlobHeader, Receipt, list_holders
 from fedvault.formats.encoding import Tag
@@ -75,12 +76,14 @@ class EncodedBlob:
         )
         return MaskedUpdateRecord(signed, receipts, approvals)
 
-    def attest(self, count, inputs=()):
+    def attest(self, decision=None, missing_count=0):
+        """The first committee's threshold signs, less `missing_count`. By default there are no inputs."""
         config, model = self.cluster.genesis.config, StoredModel(self.fingerprint, self.blob, 0)
-        manifest = Manifest(1, self.cluster.genesis.model_fingerprint, config.rule, inputs, (), model)
-        keys = {
-            name: load_key(self.cluster, name, "aggregator") for name in sorted(config.aggregators)[:count]
-        }
+        decision = decision or Manifest(1, self.cluster.genesis.model_fingerprint, config.rule, (), (), None)
+        manifest = replace(decision, model=model)
+        committee = plan_partitions(self.cluster.genesis, config)[0].organizations
+        names = sorted(committee)[: config.aggregator_threshold - missing_count]
+        keys = {name: load_key(self.cluster, name, "aggregator") for name in names}
         signatures = (
             MemberSignature(name, key.sign(Tag.ATTESTATION, self.consortium_id, manifest))
             for name, key in keys.items()
