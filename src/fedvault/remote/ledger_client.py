@@ -9,7 +9,7 @@ from copy import copy
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, Self
 
 from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError
 from fedvault.formats import requests
@@ -30,8 +30,6 @@ from fedvault.network.pool import ConnectionPool
 from fedvault.remote.head_cache import HeadCache, list_bootstrap_addresses, read_cached_head
 from fedvault.remote.validators import RETRY_SECONDS, ValidatorPool
 from fedvault.runtime.tasks import ConditionWaiters, gather_all, set_stage
-
-T = TypeVar("T")
 
 # The wait for one validator before the next one is also asked.
 HEDGE_SECONDS = 0.75

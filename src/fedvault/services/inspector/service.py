@@ -1,7 +1,6 @@
 """The inspector process. docs/masking.md has the rules for its approvals and releases."""
 
 import asyncio
-import logging
 import time
 from collections.abc import Callable
 from functools import partial
@@ -46,8 +45,6 @@ T = TypeVar("T")
 
 SEED_DIRECTORY_NAME = "seeds"
 EXPIRY_INTERVAL_SECONDS = 3600.0
-
-logger = logging.getLogger(__name__)
 
 
 class InspectorService:
