@@ -114,8 +114,9 @@ class StorageMonitor:
         """Return what this validator votes for in reply to `report`, if anything."""
         head, watch = self._ledger.head, self._watches[report.node_id]
         if report.blob:
-            claim = watch.check.overdue_claims.get(report.blob)
-            return claim and (Tag.NODE_LOSS if isinstance(claim, LossClaim) else Tag.SHARD_LOSS, claim)
+            if (claim := watch.check.overdue_claims.get(report.blob)) is None:
+                return None
+            return (Tag.NODE_LOSS if isinstance(claim, LossClaim) else Tag.SHARD_LOSS, claim)
         if watch.overdue_sequence == head.config.nodes[report.node_id].reinstatement_count:
             with suppress(RefusedError):
                 return Tag.NODE_LOSS, create_loss_claim(head.config, head.state.epoch, report.node_id)
