@@ -388,7 +388,7 @@ class Coordinator:
         for partition in view.ranked_partitions if view.is_masked else view.own_partitions:
             if self._decision and not self._awaits_seeds:
                 yield self._select_compute_job(partition)
-            elif view.round_config.rule != "trimmed_mean":
+            elif not view.is_masked and view.round_config.rule != "trimmed_mean":
                 if partition.slices not in self._sums:
                     self._sums[partition.slices] = RunningSum(partition.slices)
                 yield self._sums[partition.slices].select_job(self.inputs, view.round_config)

@@ -49,7 +49,7 @@ class ProjectInput:
 
 @dataclass(frozen=True, slots=True)
 class SumInputs:
-    """A job for one partition.
+    """A job for one partition of a plaintext round.
 
     Add the unclipped updates `added` to the slices' running sums, and subtract `removed`: `add_sum`.
 

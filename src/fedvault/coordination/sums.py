@@ -1,4 +1,4 @@
-"""Which inputs a machine adds to a partition's running sums before the round's decision."""
+"""Which inputs a machine adds to a partition's running sums before a plaintext round's decision."""
 
 import math
 
@@ -15,7 +15,6 @@ SAMPLE_COUNT = 64
 class RunningSum:
     """The measured inputs, except those that this partition's norms would clip, which saves a subtraction.
 
-    Senders clip masked inputs, whose measurements have the norm 0, so each valid one is added.
     `job` has the changes that the sums still lack. The driver's result resets it.
     """
 

@@ -169,7 +169,9 @@ class Workspace:
     ) -> InputMeasurement:
         """Decode, keep and measure a slice of an update with the round's shape.
 
-        The measurement of a valid masked slice is empty, because it is projected only on demand.
+        The measurement of a valid masked slice is empty, because it is projected only on demand. Senders
+        clip masked updates, so it is added to the sums at once, while it is in memory. `unmask_sum` subtracts
+        it again if it is no input.
         """
         key = update, index
         try:
@@ -182,6 +184,7 @@ class Workspace:
         self._store.put(key, data)
         self._retain_stripe(index, cipher, shards[0].table, update, expected_part)
         if self._is_masked:
+            self._update_slice_sums(index, {update: 1.0})
             return InputMeasurement(None)
         result = kernels.measure_update(self._get_parent(index), np.frombuffer(data, self._input_dtype))
         self._bounds[key] = result.bound
