@@ -26,6 +26,7 @@ There a takeover is 1.7 GB, or 13 s, and 33 updates counted as a short backlog.
 | The second standby waits three further intervals if three machines before it have all their own inputs | One replacement suffices for one machine |
 | A machine lags only at a quarter of the others' count | It is then as good as down. The model shows no loss of time. |
 | A backlog is short only if its transfer takes at most 1 s | Reads during an upload ([2542](2542-reads-during-an-upload.md)) make a large burst look like spread arrivals |
+| An idle first standby starts on a longer backlog only after that backlog's transfer time | In the large consortium, 2 s of waiting for approvals could start 67 GB of reads |
 
 **The cost:** a liar that reports growing counts delays a takeover by 1.5 s instead of 0.5 in the main job, and two liars by 3 s. With long takeovers, each liar costs one takeover's time.
 

@@ -253,5 +253,7 @@ class StandbyPolicy:
             return None
         if not view.is_masked or is_catching_up(view, inputs, partition):
             return Demand(partition.slices, rank)
-        is_idle = not view.is_final and timers.has_reached(self._idle_time + IDLE_SECONDS)
+        # Other machines may still be busy, and a long backlog would take the holders' links from them.
+        idle_seconds = max(IDLE_SECONDS, compute_takeover_seconds(view, inputs, partition))
+        is_idle = not view.is_final and timers.has_reached(self._idle_time + idle_seconds)
         return Demand(partition.slices, rank, is_paused=not is_idle)

@@ -66,6 +66,12 @@ def test_first_standby_reads_the_backlog_of_a_burst_once_its_machine_is_idle():
     assert [busy.list_states(now)[0] for now in (0, 1.9, 2)] == ["paused", "paused", "paused"]
 
 
+def test_first_standby_is_idle_for_as_long_as_its_backlog_takes_before_it_reads_that():
+    standby = Standby(8, measured_counts=(8, 0))
+    standby.set_input_seconds(1)
+    assert [standby.list_states(now)[0] for now in (0, 7.9, 8)] == ["paused", "paused", "reading"]
+
+
 def test_first_standby_with_a_short_backlog_reads_the_last_updates_like_an_active_machine():
     assert Standby(10, measured_counts=(10, 8)).list_states() == ["reading", None]
     assert Standby(11, measured_counts=(11, 8)).list_states() == ["active", None]
