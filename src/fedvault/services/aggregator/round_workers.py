@@ -63,8 +63,8 @@ class RoundWorkers:
                 view.genesis.consortium_id,
                 view.definition.spec,
                 view.is_masked,
-                self.max_memory_bytes,
                 compute_reading_limit(view.round_config),
+                self.max_memory_bytes,
             )
         self._assign_partitions(view)
 

@@ -119,8 +119,8 @@ class WorkerState:
         consortium_id: bytes,
         spec: AdapterSpec,
         is_masked: bool,
-        max_memory_bytes: int,
         max_reading_bytes: int,
+        max_memory_bytes: int,
     ) -> None:
         store = SliceStore(self.directory, self.budget, max_memory_bytes)
         self.workspaces[workspace_id] = ReadingWorkspace(
