@@ -4,13 +4,11 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
-from itertools import starmap
 
 import numpy as np
 
 from fedvault.aggregation.floors import VarianceFloors
 from fedvault.errors import FedvaultError, IntegrityError
-from fedvault.formats.config import Endpoint
 from fedvault.formats.definitions import Definition
 from fedvault.formats.masking import DeltaBits
 from fedvault.formats.model_requests import ReadModelDelta
@@ -18,7 +16,8 @@ from fedvault.formats.round_ids import RoundId
 from fedvault.masking.deltas import apply_delta
 from fedvault.remote.new_models import SliceReads, fetch_slices
 from fedvault.remote.payload_drafts import PayloadDraft
-from fedvault.remote.transfers import Transfers, compute_transfer_timeout
+from fedvault.remote.source_probes import SourceProbes
+from fedvault.remote.transfers import Transfers
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.spools import open_spool
 from fedvault.runtime.tasks import gather_all, run_without_stage, start_tasks, wait_for_first
@@ -27,9 +26,7 @@ from fedvault.shards.errors import create_invalid_blob_error
 from fedvault.shards.fingerprints import hash_slice
 from fedvault.shards.hashes import VerifiedTable
 from fedvault.transfers.model_routes import ModelRoutes
-
-# A download starts once this share of its sources has the deltas. Up to a third may be faulty.
-READY_SOURCE_FRACTION = 2 / 3
+from fedvault.transfers.scheduler import Source
 
 
 async def fetch_deltas_when_computed(
@@ -40,27 +37,18 @@ async def fetch_deltas_when_computed(
     reads: SliceReads,
     buffers: BufferPool,
 ) -> None:
-    """Like `fetch_slices`, from the time at which most sources have their deltas, or the model is attested.
+    """Like `fetch_slices`, but each read starts once a source has its delta, or the model is attested."""
+    probes = SourceProbes(transfers.pool, round_id, routes.plan_probes(receiver))
 
-    Earlier reads would all be late. All committees get the seeds together, so a source that still computes
-    is on a slow or busy machine. The reads avoid it, which also shortens that member's own download.
-    """
-    probed_slices = routes.plan_probes(receiver)
-    pending_peers, ready_peers, is_ready = set(probed_slices), set[Endpoint](), asyncio.Event()
+    async def wait_for_sources(sources: list[Source]) -> list[Source]:
+        if not reads.has_table.is_set():
+            await wait_for_first(probes.wait_for_source(sources), reads.has_table.wait())
+        return sources if routes.relays else probes.rank_sources(sources)
 
-    async def probe_source(peer: Endpoint, index: int) -> None:
-        request = ReadModelDelta(round_id, index, is_probe=True)
-        with suppress(FedvaultError):
-            await transfers.pool.call(peer, request, None, timeout=compute_transfer_timeout(0))
-            ready_peers.add(peer)
-        pending_peers.remove(peer)
-        if ready_peers and len(ready_peers) >= READY_SOURCE_FRACTION * len(ready_peers | pending_peers):
-            is_ready.set()
-
-    async with start_tasks(*starmap(probe_source, probed_slices.items())):
-        await wait_for_first(is_ready.wait(), reads.has_table.wait())
-        reads = reads._replace(is_lagging=lambda peer: peer in probed_slices and peer not in ready_peers)
-        await fetch_slices(transfers, routes, receiver, reads, buffers)
+    async with start_tasks(probes.run()):
+        await fetch_slices(
+            transfers, routes, receiver, reads._replace(wait_for_sources=wait_for_sources), buffers
+        )
 
 
 class DeltaDownload:

@@ -146,14 +146,15 @@ class SliceReads(NamedTuple):
 
     `accept(index, body)` verifies a body and writes its slice, or raises IntegrityError. It needs the hash
     table, and so is called only once `has_table` is set. A body that arrives earlier goes to `prepare` first,
-    and to `accept` before any other body of its slice. The `kept_slices` are not read.
+    and to `accept` before any other body of its slice. The `kept_slices` are not read. A slice is read from
+    the result of `wait_for_sources`, if any, which gets its planned sources.
     """
 
     create_request: Callable[[int], ReadModelSlice]
     body_bytes: Sequence[int]
     accept: Callable[[int, memoryview], None]
     has_table: asyncio.Event
-    is_lagging: Callable[[Endpoint], bool] = lambda _: False
+    wait_for_sources: Callable[[list[Source]], Awaitable[list[Source]]] | None = None
     kept_slices: Collection[int] = ()
     prepare: Callable[[int, memoryview], None] = lambda index, body: None
 
@@ -212,7 +213,9 @@ async def fetch_slices(
         return sources if job.tried.issuperset(preferred) else preferred
 
     async def fetch_slice(index: int) -> None:
-        sources = routes.list_sources(index, receiver, reads.is_lagging)
+        sources = routes.list_sources(index, receiver)
+        if reads.wait_for_sources and index not in verified:
+            sources = await reads.wait_for_sources(sources)
         while index not in verified:
             job = Job(
                 1,

@@ -147,6 +147,10 @@ class ModelRoutes:
         self._bounds = [value / total_share * self._slice_count for value in accumulate(shares.values())]
         self._bounds = [0.0, *self._bounds[:-1], self._slice_count]
         self._receiver_indexes = {name: index for index, name in enumerate(config.trainers)}
+        # Whether the aggregators send far more to the trainers than to the holders.
+        self._is_holder_load_minor = (
+            not self.relays and len(config.trainers) >= config.storage.code.shard_count
+        )
         # Each trainer would fill its own link, and duplicate the reads that wait behind the other trainers'.
         seconds = _estimate_sending_seconds(genesis, config, shares)
         self.max_wait_seconds = seconds / 2
@@ -183,37 +187,27 @@ class ModelRoutes:
     ) -> dict[range, list[Source]]:
         """Return the machines from which the shard's holder reads the slices of each partition.
 
-        If the aggregators send far more to the trainers, the holders need not spread their reads evenly, and
-        prefer the shortest round trip. That is 0 without a connection.
+        Holders with a minor load need not spread their reads evenly, and prefer the shortest round trip. That
+        is 0 without a connection.
         """
         sources = {
             partition.slices: _list_committee_sources(self._config, partition, rotation)
             for rotation, partition in enumerate(dict.fromkeys(self._partitions), shard_index)
         }
-        if self.relays or len(self._receiver_indexes) < self._config.storage.code.shard_count:
+        if not self._is_holder_load_minor:
             return sources
         return {
             slices: _prefer_source(items, lambda peer: get_round_trip(peer) or math.inf)
             for slices, items in sources.items()
         }
 
-    def list_sources(
-        self, slice_index: int, receiver: str, is_lagging: Callable[[Endpoint], bool] = lambda _: False
-    ) -> list[Source]:
+    def list_sources(self, slice_index: int, receiver: str) -> list[Source]:
         """Return the slice's sources, the preferred one first. A relay's `route` identifies its member."""
         receiver_index = self._receiver_indexes.get(receiver, 0)
         aggregators = _list_committee_sources(self._config, self._partitions[slice_index], receiver_index)
         if not self.relays:
             own = self._config.active_aggregators.get(receiver)
-            sources = _prefer_source(
-                aggregators, lambda peer: 0 if own and peer in own.endpoints else math.inf
-            )
-            return [
-                item._replace(cost=LAGGING_COST)
-                if item.cost == COMMITTEE_COST and is_lagging(item.peer)
-                else item
-                for item in sources
-            ]
+            return _prefer_source(aggregators, lambda peer: 0 if own and peer in own.endpoints else math.inf)
         first = bisect_right(self._bounds, slice_index + receiver_index / len(self._receiver_indexes)) - 1
         sources = [Source(0, self._get_relay(first, slice_index), RELAY_COST, first)]
         # Half of the receivers prefer each fallback. One with a slower link has less capacity to spare.
@@ -231,6 +225,17 @@ class ModelRoutes:
             for index in range(self._slice_count)
             for source in self.list_sources(index, receiver)
             if source.cost <= max_cost
+        }
+
+    def plan_holder_probes(self) -> dict[Endpoint, int]:
+        """Return all active machines, each with its last slice, if a holder can afford to avoid some."""
+        if not (self._config.is_masked and self._is_holder_load_minor):
+            return {}
+        return {
+            source.peer: slices[-1]
+            for slices, sources in self.list_holder_sources(0).items()
+            for source in sources
+            if source.cost <= COMMITTEE_COST
         }
 
     def _plan_connections(

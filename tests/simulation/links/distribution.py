@@ -21,6 +21,7 @@ from fedvault.formats.model_requests import ReadModelDelta, ReadModelSlice
 from fedvault.formats.spec import AdapterSpec, TensorSpec
 from fedvault.remote.model_deltas import fetch_deltas_when_computed
 from fedvault.remote.new_models import SliceReads, download_model, read_early
+from fedvault.remote.source_probes import SourceProbes
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import gather_all, start_tasks
 from fedvault.shards.cipher import count_encrypted_delta_bytes
@@ -59,6 +60,7 @@ class Case:
     # The seconds after the decision at which an aggregator has its slices, and at which the table exists.
     compute_seconds: dict = field(default_factory=dict)
     table_seconds: float = TABLE_SECONDS
+    delta_bits: int = 16
 
 
 def create_consortium(case):
@@ -78,7 +80,10 @@ def create_consortium(case):
     privacy = "masked" if case.is_masked else "plaintext"
     genesis = create_genesis(SERVER_COUNT, aggregator_count=case.aggregator_count, privacy=privacy)
     spec = AdapterSpec("float32", (TensorSpec("layer.lora_A.weight", (4, MODEL_BYTES // 16)),), "{}")
-    config = replace(genesis.config, members=tuple(map(create_host, range(case.trainer_count))))
+    members = tuple(map(create_host, range(case.trainer_count)))
+    config = replace(
+        genesis.config, members=members, rounds=replace(genesis.config.rounds, delta_bits=case.delta_bits)
+    )
     return replace(genesis, spec=spec, config=config)
 
 
@@ -138,11 +143,13 @@ class Distribution:
         transfers, chunk_bytes = self._nodes[node], self._geometry.chunk_bytes
 
         async def read_partition(slices, sources):
-            await read_early(transfers, Job(1, len(slices) * chunk_bytes, lambda _: sources), None)
+            await read_early(transfers, probes.create_job(len(slices) * chunk_bytes, sources), None)
 
         transfers.pool.connect_sources(self._routes.plan_holder_connections(shard_index, chunk_bytes))
         sources = self._routes.list_holder_sources(shard_index, transfers.pool.get_round_trip)
-        await gather_all(read_partition(*item) for item in sources.items())
+        probes = SourceProbes(transfers.pool, 1, self._routes.plan_holder_probes())
+        async with start_tasks(probes.run()):
+            await gather_all(read_partition(*item) for item in sources.items())
         return read_loop_time()
 
     async def _read_model(self, index):
@@ -153,7 +160,8 @@ class Distribution:
         self._members[index].pool.connect_sources(self._routes.plan_member_connections(name))
         if self._case.is_masked:
             sizes = [
-                count_encrypted_delta_bytes(self._header.size, item, 16) for item in self._geometry.stripes
+                count_encrypted_delta_bytes(self._header.size, item, self._case.delta_bits)
+                for item in self._geometry.stripes
             ]
             reads = SliceReads(partial(ReadModelDelta, 1), sizes, lambda *_: None, asyncio.Event())
             asyncio.get_running_loop().call_later(self._case.table_seconds, reads.has_table.set)
@@ -213,6 +221,20 @@ def draw_slow_machines(seed):
     }
 
 
+def draw_stragglers(seed):
+    """The same with 8 bits, where 3 machines compute far later than the others (journal/2561)."""
+    generator, slow = random.Random(seed), draw_members(seed, 7)
+    ranges = dict.fromkeys(slow, (0.22, 0.33)) | dict.fromkeys(slow[:3], (0.4, 0.67))
+    return {
+        "link_mbit": dict.fromkeys(range(SERVER_COUNT), 600) | dict.fromkeys(slow[:3], 250),
+        "compute_seconds": {
+            index: generator.uniform(*ranges.get(index, (0.1, 0.2))) for index in range(SERVER_COUNT)
+        },
+        "table_seconds": 0.45,
+        "delta_bits": 8,
+    }
+
+
 def list_cases(seed):
     case, faulty = partial(Case, seed=seed), draw_members(seed, 13)
     masked = partial(case, aggregator_count=SERVER_COUNT, is_masked=True)
@@ -222,6 +244,7 @@ def list_cases(seed):
         "masked": masked(),
         "masked, 300 Mbit/s": masked(link_mbit=dict.fromkeys(range(SERVER_COUNT), 300)),
         "masked, slow machines": masked(**draw_slow_machines(seed)),
+        "masked, stragglers": masked(**draw_stragglers(seed)),
         "masked, region paused": masked(reply_delays=dict.fromkeys(range(2, SERVER_COUNT, 6), 1000)),
         "0.1% loss": case(loss_probability=0.001),
         "13 dead": case(dead_members=faulty),
@@ -248,8 +271,7 @@ def list_cases(seed):
 
 def compute_excess_seconds(case, seconds):
     """Return the most by which a member's time exceeds the transfer on its own link."""
-    # A delta has 2 bytes for each float32 of the model.
-    megabits = 8 * MODEL_BYTES / 1e6 / (2 if case.is_masked else 1)
+    megabits = MODEL_BYTES / 4 * (case.delta_bits if case.is_masked else 32) / 1e6
     return max(value - megabits / case.link_mbit.get(index, 1000) for index, value in seconds.items())
 
 

@@ -104,6 +104,17 @@ def test_reads_avoid_the_machines_that_still_compute():
     assert seconds == pytest.approx(1) and {index for _, index in reads}.isdisjoint((3, 6, 9))
 
 
+def test_reads_avoid_the_own_aggregator_while_it_computes():
+    seconds, reads = run_download(0, 1, slow_indexes=(0,))
+    assert seconds == pytest.approx(1) and 0 not in {index for _, index in reads}
+
+
+def test_ready_machine_is_read_while_most_others_still_compute():
+    reads = run_download(0, 5, slow_indexes=range(3, 10))[1]
+    early_indexes = {index for time, index in reads if time < SLOW_SECONDS}
+    assert early_indexes and early_indexes <= {0, 1, 2} and len(reads) == SLICE_COUNT
+
+
 @pytest.mark.parametrize("options", [{"slow_indexes": (0, 3, 6)}, {"dead_indexes": (1, 3, 5, 7, 9)}], ids=str)
 def test_reads_wait_neither_for_the_own_aggregator_nor_for_dead_ones(options):
     assert run_download(0, 5, **options)[1][0][0] == pytest.approx(REPLY_SECONDS, abs=0.01)

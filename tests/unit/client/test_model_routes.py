@@ -215,6 +215,14 @@ def test_member_without_relays_connects_only_for_the_bytes_that_it_reads(privacy
     assert sum(routes.plan_member_connections(RECEIVER).values()) == pytest.approx(expected_bytes, rel=0.1)
 
 
+def test_holder_probes_the_active_machines_only_in_a_masked_round():
+    genesis, routes = create_direct_routes()
+    assert routes.plan_holder_probes().keys() == {
+        item.endpoint for item in genesis.config.active_aggregators.values()
+    }
+    assert create_direct_routes(privacy="plaintext")[1].plan_holder_probes() == {}
+
+
 def test_holder_prefers_the_nearest_active_machine_that_is_connected():
     routes = create_direct_routes()[1]
     slices, sources = next(iter(routes.list_holder_sources(0).items()))

@@ -13,7 +13,7 @@ from fedvault.errors import FedvaultError, RefusedError, UnavailableError
 from fedvault.formats import model_requests
 from fedvault.formats.blobs import Blob
 from fedvault.formats.config import Identity
-from fedvault.formats.model_requests import ModelTable, PullModelShard
+from fedvault.formats.model_requests import ModelTable, PullModelShard, ReadModelDelta
 from fedvault.formats.statements import AttestedManifest, MemberSignature
 from fedvault.ledger.chain import Ledger
 from fedvault.network.pool import ConnectionPool
@@ -154,6 +154,31 @@ def test_machine_that_trickles_an_early_read_does_not_hold_the_pull():
         assert not holder.pool.locks[holder.pool.liar].locked(), "an early read has outlasted its round"
 
     run_in_virtual_time(pull_shard())
+
+
+def test_early_read_leaves_a_lagging_machine_before_it_is_late():
+    """The others' reads take 0.3 s, so the scheduler alone would hedge it after 0.5 s."""
+
+    async def read_early():
+        holder = Holder(1e9)
+        sources, read_shard = holder.routes.list_holder_sources(0), holder.pool.call
+        lagging = next(iter(sources.values()))[0].peer
+        holder.routes.plan_holder_probes = lambda: {
+            item.peer: 0 for items in sources.values() for item in items
+        }
+
+        async def call(endpoint, request, *arguments, **options):
+            await asyncio.sleep(60 if endpoint == lagging else 0.01 * isinstance(request, ReadModelDelta))
+            if not isinstance(request, ReadModelDelta):
+                await asyncio.sleep(0.3)
+                await read_shard(endpoint, request, *arguments, **options)
+
+        holder.pool.call = call
+        holder.pulls.start_early_reads(holder.header, holder.routes, 0)
+        assert await holder.pull_shard() == holder.shard
+        assert not any(request.permit for request in holder.pool.requests)
+
+    assert run_in_virtual_time(read_early())[1] < 0.45
 
 
 @pytest.mark.parametrize("has_round_ended", [False, True])

@@ -13,6 +13,7 @@ from fedvault.formats.model_requests import PullModelShard, ReadModelShard, coun
 from fedvault.formats.statements import MemberSignature
 from fedvault.formats.storage_requests import MAX_SHARD_BODY_BYTES
 from fedvault.remote.new_models import EarlyRead, check_early_read, read_body, read_early, start_fetch
+from fedvault.remote.source_probes import SourceProbes
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.tasks import ConditionWaiters, start_tasks, wait_at_most, wait_for_first
 from fedvault.services.storage.assignments import get_position
@@ -91,14 +92,21 @@ class ModelPulls:
 
     def start_early_reads(self, header: BlobHeader, routes: ModelRoutes, shard_index: int) -> None:
         node, chunk_bytes = self._node, Geometry(header).chunk_bytes
+        probes = SourceProbes(node.downloads.pool, header.round_id, routes.plan_holder_probes())
+
+        async def wait_for_round_end() -> None:
+            await self._round_waiters.wait_until(lambda: not self._is_current(header), None)
+
+        async def probe_sources() -> None:
+            await wait_for_first(probes.run(), wait_for_round_end())
 
         async def fail_at_round_end() -> EarlyRead:
-            await self._round_waiters.wait_until(lambda: not self._is_current(header), None)
+            await wait_for_round_end()
             raise RefusedError(f"round {header.round_id} has ended", "round_closed")
 
         async def read_window(slices: range, machines: list[Source]) -> EarlyRead:
             request = ReadModelShard(header.round_id, shard_index, slices.start, slices.stop, None)
-            job = Job(1, len(slices) * chunk_bytes, lambda _: machines)
+            job = probes.create_job(len(slices) * chunk_bytes, machines)
             try:
                 read = read_early(node.downloads, job, request, MIN_PULL_BYTES_PER_SECOND)
                 return await wait_for_first(read, fail_at_round_end())
@@ -112,6 +120,7 @@ class ModelPulls:
             window = _split_partition(header, slices)[0]
             read = start_fetch(node.start_task, read_window(window, machines))
             self._early_reads[header, shard_index, window] = read
+        node.start_task(probe_sources())
 
     def discard_early_reads(self) -> None:
         """Drop those of ended rounds, whose models have other holders, their chunks and their pulls."""
