@@ -43,7 +43,7 @@ class ReadInitialModel(RoundScoped, frozen=True, tag="read_initial_model"):
 
 
 class ExpectModel(RoundScoped, frozen=True, tag="expect_model"):
-    """An aggregator's notification to a model's relays and default holders that the round has closed."""
+    """An aggregator's notification to a model's relays and likely holders that the round has closed."""
 
 
 class GetModelTable(RoundScoped, frozen=True, tag="get_model_table"):

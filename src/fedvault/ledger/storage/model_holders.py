@@ -16,6 +16,8 @@ from fedvault.ledger.storage.placement import rank_nodes, select_nodes
 
 # Faster links are preferred among this many ranked nodes for each shard, which bounds their disk use.
 CANDIDATES_PER_SHARD = 2
+# This many substitutes connect to the aggregators beforehand, because a slow holder is common (journal/2562).
+PREPARED_SUBSTITUTE_COUNT = 3
 
 
 def prefer_fast_links(config: Config, ranking: list[int]) -> None:
@@ -49,6 +51,10 @@ class ModelHolders:
     ) -> None:
         self._config, ranking = config, rank_model_nodes(config, consortium_id, round_id)
         self.default_node_ids = select_nodes(config, storage, (), ranking, storage.code.shard_count)
+        # The default holders and their likely substitutes. No rule of the ledger depends on them.
+        self.prepared_node_ids = self.default_node_ids + select_nodes(
+            config, storage, self.default_node_ids, ranking, PREPARED_SUBSTITUTE_COUNT
+        )
         default = set(self._iterate_slots(self.default_node_ids))
         slots = (
             slot

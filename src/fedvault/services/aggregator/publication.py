@@ -77,7 +77,7 @@ class ModelPublisher:
         view, nodes = self.coordinator.view, self.coordinator.view.config.nodes
         # One of any `threshold` machines is correct.
         if view.machine in view.first_committee[: view.threshold]:
-            holders = (nodes[node_id].endpoint for node_id in view.model_holders.default_node_ids)
+            holders = (nodes[node_id].endpoint for node_id in view.model_holders.prepared_node_ids)
             relays = ModelRoutes(view.genesis, view.config, view.state.absent_aggregators).relays
             for endpoint in dict.fromkeys((*holders, *relays)):
                 self.context.pool.notify(endpoint, ExpectModel(view.round.round_id))

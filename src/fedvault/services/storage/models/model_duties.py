@@ -28,30 +28,29 @@ class ModelDuties:
         self._steps: dict[str, tuple[int, bool]] = {}
         self._expected_rounds: set[tuple[str, int]] = set()
 
-    def _plan_round(self, head: Head) -> tuple[BlobHeader, ModelRoutes, int | None]:
-        """Return the model's header and routes, and the index of this node's default shard, if any."""
+    def _plan_round(self, head: Head) -> tuple[BlobHeader, ModelRoutes, ModelHolders]:
         node, state, config, storage = self._node, head.state, head.config, head.round_config.storage
         round_id, shape = state.round.round_id, node.genesis.get_definition(config).model_shape
-        holders = ModelHolders(config, storage, node.consortium_id, round_id).default_node_ids
         return (
             BlobHeader(round_id, MODEL_MEMBER, shape, storage.code),
             ModelRoutes(node.genesis, config, state.absent_aggregators, state.overdue_count),
-            holders.index(node.node_id) if node.node_id in holders else None,
+            ModelHolders(config, storage, node.consortium_id, round_id),
         )
 
     def _connect_aggregators(self, head: Head) -> None:
-        node, (header, routes, shard_index) = self._node, self._plan_round(head)
+        node, (header, routes, holders) = self._node, self._plan_round(head)
         if (endpoint := head.config.nodes[node.node_id].endpoint) in routes.relays:
             node.start_task(connect_sources(node.pool, routes.plan_relay_connections(endpoint)))
-        if shard_index is not None:
+        if node.node_id in holders.prepared_node_ids:
+            shard_index = holders.prepared_node_ids.index(node.node_id)
             body_bytes = routes.plan_holder_connections(shard_index, Geometry(header).chunk_bytes)
             node.start_task(connect_sources(node.pool, body_bytes))
 
     def _start_reads(self, head: Head) -> None:
-        header, routes, shard_index = self._plan_round(head)
+        node_id, (header, routes, holders) = self._node.node_id, self._plan_round(head)
         self._relay.start_model(head, header, routes)
-        if shard_index is not None:
-            self._pulls.start_early_reads(header, routes, shard_index)
+        if node_id in holders.default_node_ids:
+            self._pulls.start_early_reads(header, routes, holders.default_node_ids.index(node_id))
 
     async def _follow_until_decided(self, task: str, round_number: int) -> None:
         """The follower otherwise pauses between batches, for longer than a decision takes."""

@@ -246,7 +246,8 @@ class ModelPulls:
 
         genesis, head = self._node.genesis, self._node.replica.for_task(table.blob.header.task)
         routes = ModelRoutes(genesis, head.config, head.state.absent_aggregators, head.state.overdue_count)
-        reads = (read_partition(*item) for item in routes.list_holder_sources(shard_index).items())
+        sources = routes.list_holder_sources(shard_index, self._node.downloads.pool.get_round_trip)
+        reads = (read_partition(*item) for item in sources.items())
         await wait_for_first(_finish_reads(reads), pull.fail_when_obsolete())
 
     async def _pull_shard(
