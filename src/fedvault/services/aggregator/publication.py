@@ -23,9 +23,8 @@ from fedvault.remote.stored_shards import confirm_shards
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import ConditionWaiters
 from fedvault.services.aggregator.context import AggregatorContext
-from fedvault.services.aggregator.pull_progress import PullProgress
+from fedvault.services.aggregator.pull_progress import MODEL_PULLS, PullProgress
 from fedvault.transfers.model_routes import ModelRoutes
-from fedvault.transfers.scheduler import UPLOAD
 
 APPROVAL_TIMEOUT_SECONDS = 5.0
 CONFIRMATION_RETRY_SECONDS = 1.0
@@ -145,10 +144,12 @@ class ModelPublisher:
             await context.ledger.submit_record(ModelRecord(table.attested, ()))
             return
         # The pulls outlast failed requests. With another ranking, the nodes would each start another shard.
-        transfers = Transfers(context.pool, UPLOAD) if model.blob in self._failed_blobs else context.uploads
+        transfers = (
+            Transfers(context.pool, MODEL_PULLS) if model.blob in self._failed_blobs else context.uploads
+        )
         upload = self._create_upload(table, model.blob, transfers)
         if not await self._store_model(table, upload):
             # Without this machine's record of slow and failed nodes, the default holders come first again.
-            upload = self._create_upload(table, model.blob, Transfers(context.pool, UPLOAD))
+            upload = self._create_upload(table, model.blob, Transfers(context.pool, MODEL_PULLS))
             await self._store_model(table, upload)
         await certify_blob(context.ledger, upload, partial(self._create_record, table))

@@ -1,6 +1,7 @@
 """Whether the holders' pulls of a model's shards advance, which only the holders can see."""
 
 import asyncio
+import math
 from collections.abc import Coroutine
 from contextlib import suppress
 from typing import Any
@@ -16,11 +17,15 @@ from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS
 from fedvault.remote.transfers import compute_transfer_timeout
 from fedvault.runtime.tasks import start_tasks, wait_for_first
 from fedvault.shards.geometry import Geometry
-from fedvault.transfers.scheduler import Source
+from fedvault.transfers.scheduler import Direction, Source
 
 POLL_SECONDS = 1.0
 # On a full link, TCP pauses a connection for seconds.
 STALL_SECONDS = 10.0
+# Every trainer waits for the slowest holder, and a substitute needs about 0.3 s (journal/2562).
+MODEL_PULLS = Direction(is_outbound=True, slack_seconds=0.2)
+# A holder that is later than the median by less than its shard's transfer at this rate beats a substitute.
+SUBSTITUTE_BYTES_PER_SECOND = 60e6
 
 
 class PullProgress:
@@ -33,17 +38,16 @@ class PullProgress:
         # By holder: when it has last received bytes, or was asked.
         self._progress_times: dict[Endpoint, float] = {}
         self._stored_indexes: set[int] = set()
+        # Until when a pull that advances is excused.
+        self._hedge_time = math.inf
 
     def is_excused(self, source: Source) -> bool:
         """While most pulls are unfinished, the aggregators' links limit them, and a duplicate only slows all.
 
         The tolerated liars hold at most `parity_shards`, so the others end that time with `data_shards`.
         """
-        return (
-            len(self._stored_indexes) < min(self._geometry.shard_count / 2, self._geometry.data_shards)
-            and (progress_time := self._progress_times.get(source.peer)) is not None
-            and asyncio.get_running_loop().time() < progress_time + STALL_SECONDS
-        )
+        progress_time = self._progress_times.get(source.peer, -math.inf)
+        return asyncio.get_running_loop().time() < min(self._hedge_time, progress_time + STALL_SECONDS)
 
     async def _poll_holder(self, holder: Endpoint) -> None:
         previous_bytes = 0.0
@@ -66,7 +70,11 @@ class PullProgress:
         self, holder: Endpoint, shard_index: int, pull: Coroutine[Any, Any, Receipt]
     ) -> Receipt:
         """Return the result of `pull`; raise UnavailableError once `holder` has long received nothing."""
-        self._progress_times[holder] = asyncio.get_running_loop().time()
+        loop, geometry = asyncio.get_running_loop(), self._geometry
+        self._progress_times[holder] = loop.time()
         receipt = await wait_for_first(pull, self._fail_when_stalled(holder))
         self._stored_indexes.add(shard_index)
+        if len(self._stored_indexes) >= min(geometry.shard_count / 2, geometry.data_shards):
+            hedge_time = loop.time() + geometry.shard_bytes / SUBSTITUTE_BYTES_PER_SECOND
+            self._hedge_time = min(self._hedge_time, hedge_time)
         return receipt

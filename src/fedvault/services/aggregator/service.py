@@ -37,6 +37,7 @@ from fedvault.services.aggregator.context import AggregatorContext
 from fedvault.services.aggregator.initial_models import InitialModels
 from fedvault.services.aggregator.key_maintenance import maintain_group_keys, share_final_keys
 from fedvault.services.aggregator.key_rotation import confirm_group_key
+from fedvault.services.aggregator.pull_progress import MODEL_PULLS
 from fedvault.services.aggregator.slice_store import MemoryBudget, compute_slice_memory_limit
 from fedvault.services.aggregator.task_service import TaskService
 from fedvault.services.aggregator.worker_reads import WorkerState
@@ -50,7 +51,6 @@ from fedvault.services.lifecycle import (
 from fedvault.services.workers import Worker, compute_worker_count, start_workers, watch_workers
 from fedvault.shards.keys import derive_encryption_public_key
 from fedvault.transfers.link_limit import TrafficClass
-from fedvault.transfers.scheduler import UPLOAD
 
 RETRY_SECONDS = 1.0
 # Members may still be reading the last model of a task that has finished.
@@ -180,7 +180,7 @@ async def _serve(
         ledger,
         Keyring(home, "aggregator-decryption"),
         downloads,
-        Transfers(pool, UPLOAD, health=downloads.health),
+        Transfers(pool, MODEL_PULLS, health=downloads.health),
         workers,
         Machine(home.name, options.machine_index),
         options.data_directory,

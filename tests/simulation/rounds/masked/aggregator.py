@@ -12,12 +12,12 @@ from fedvault.formats.encoding import Tag, encode
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import open_task_group
 from fedvault.services.aggregator.context import AggregatorContext
+from fedvault.services.aggregator.pull_progress import MODEL_PULLS
 from fedvault.services.aggregator.slice_store import MemoryBudget
 from fedvault.services.aggregator.task_service import TaskService
 from fedvault.services.aggregator.worker_reads import ReadingWorkspace, WorkerState
 from fedvault.services.aggregator.workspace import MaskedFormula, Workspace
 from fedvault.transfers.link_limit import TrafficClass
-from fedvault.transfers.scheduler import UPLOAD
 from tests.simulation.rounds.masked.surroundings import MemoryLedgerClient, MemoryPool
 from tests.support.consortium import get_key
 
@@ -79,7 +79,7 @@ class Aggregator:
             MemoryLedgerClient(simulation),
             simulation.keyring,
             downloads,
-            Transfers(pool, UPLOAD, health=downloads.health),
+            Transfers(pool, MODEL_PULLS, health=downloads.health),
             [
                 LocalWorker(pool, WORKSPACE_LIES.get(kind), simulation.counters)
                 for _ in range(simulation.scenario.worker_count)
