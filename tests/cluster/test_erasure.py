@@ -6,6 +6,9 @@ import pytest
 
 from fedvault import RefusedError
 from fedvault.local_cluster.synthetic import generate_update
+from fedvault.remote import payload_drafts
+from fedvault.remote.payload_drafts import PayloadDraft
+from fedvault.runtime import spools
 from tests.cluster.governance_support import approve_proposal, execute_proposal, read_head
 from tests.cluster.harness import PRIVACIES, SMALL_MODEL, TIMEOUT, run_cli, wait_until
 from tests.cluster.runbooks import open_runbook
@@ -27,6 +30,20 @@ SENDER = "member-01"
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster):
     return create_module_cluster(allow_erasure=True)
+
+
+@pytest.mark.parametrize("max_memory_bytes", [0, 10**9], ids=["large", "small"])
+def test_interrupted_download_of_an_erasable_update_leaves_no_file(cluster, monkeypatch, max_memory_bytes):
+    number, client = cluster.run_round().round_number, cluster.get_client(SENDER)
+    expected, close_draft = bytes(client.get_update(number, SENDER).payload), PayloadDraft.close
+    monkeypatch.setattr(spools, "MAX_MEMORY_BYTES", max_memory_bytes)
+    monkeypatch.setattr(payload_drafts, "SPILL_SECONDS", 0)
+    # The draft ends like that of a process that is killed after the last slice.
+    monkeypatch.setattr(
+        PayloadDraft, "close", lambda draft, **_: close_draft(draft, keeps_file=True, waits=True)
+    )
+    assert bytes(client.get_update(number, SENDER).payload) == expected
+    assert not list(cluster.get_home(SENDER).glob("cache/downloads/*.update.*"))
 
 
 def test_erasure_deletes_every_copy_and_keeps_the_certificate(cluster, tmp_path):

@@ -66,14 +66,18 @@ class PayloadDraft:
 
     With a `prefix`, the slices are also in a file, which the next draft with that prefix adopts. It hashes
     every slice again, so the file needs no index and no sync. A large payload is then only in that file.
+
+    If the draft `is_transient`, only a large payload has a file, which has no name and ends with the process.
     """
 
-    def __init__(self, length: int, buffers: BufferPool, prefix: Path | None = None) -> None:
-        self._length, self._buffers, self._prefix = length, buffers, prefix
-        self.is_resumable = prefix is not None
+    def __init__(
+        self, length: int, buffers: BufferPool, prefix: Path | None = None, *, is_transient: bool = False
+    ) -> None:
+        self._length, self._buffers, self._prefix = length, buffers, None if is_transient else prefix
+        self.is_resumable, self._directory = prefix is not None, prefix and prefix.parent
         self.is_large = self.is_resumable and length > spools.MAX_MEMORY_BYTES
         self.verified_slices: set[int] = set()
-        self._file = _DownloadFile.adopt_abandoned(prefix, length) if prefix else None
+        self._file = _DownloadFile.adopt_abandoned(self._prefix, length) if self._prefix else None
         self.has_adopted_file = self._file is not None
         self._table: VerifiedTable | None = None
         self._storage: spools.Spool | None = None
@@ -100,17 +104,19 @@ class PayloadDraft:
                 map_pages(buffer)
             self._storage = spools.MemorySpool(payload)
 
-    def _open_storage(self) -> spools.Spool:
-        if self._storage is None and self.is_large and self._prefix:
-            with suppress(OSError, FedvaultError):
+    def _open_large_storage(self, directory: Path) -> spools.Spool:
+        with suppress(OSError, FedvaultError):
+            if self._prefix:
                 self._file = self._file or _DownloadFile.create(self._prefix, self._length)
-            # The home may be read-only.
-            directory = Path(tempfile.gettempdir())
-            self._storage = (
-                self._file.spool
-                if self._file
-                else spools.create_spool(self._length, self._buffers, directory)
-            )
+                return self._file.spool
+            create_directory(directory, 0o700)
+            return spools.create_spool(self._length, self._buffers, directory)
+        # The home may be read-only.
+        return spools.create_spool(self._length, self._buffers, Path(tempfile.gettempdir()))
+
+    def _open_storage(self) -> spools.Spool:
+        if self._storage is None and self.is_large and self._directory:
+            self._storage = self._open_large_storage(self._directory)
         elif self._storage is None:
             self._storage = spools.MemorySpool(self._buffers.allocate(self._length))
         return self._storage

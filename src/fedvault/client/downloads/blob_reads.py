@@ -41,9 +41,13 @@ class CertifiedModel(NamedTuple):
 
 @contextmanager
 def _open_draft(session: Session, kind: Literal["model", "update"], length: int) -> Iterator[PayloadDraft]:
-    """Yield a draft that continues the home's interrupted download. Any refusal deletes it."""
+    """Yield a draft that continues the home's interrupted download. Any refusal deletes it.
+
+    No erasure reaches a home, so an update that can be erased leaves no file.
+    """
     prefix = session.home.directory / "cache" / "downloads" / f"{session.ledger.task}.{kind}"
-    draft, is_interrupted = PayloadDraft(length, session.buffers, prefix), False
+    is_transient = kind == "update" and session.genesis.allows_erasure
+    draft, is_interrupted = PayloadDraft(length, session.buffers, prefix, is_transient=is_transient), False
     try:
         yield draft
     except (UnavailableError, asyncio.CancelledError):
