@@ -1,6 +1,5 @@
 """The known issue of erasures: files from before ledger version 3."""
 
-
 from fedvault.services.storage.maintenance.erased_uploads import UploadEraser
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.uncertified_uploads import SENDER, UncertifiedUploads, erase_uploads

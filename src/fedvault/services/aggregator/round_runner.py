@@ -23,7 +23,7 @@ from fedvault.formats.round_records import DecisionRecord, UpdateRecord
 from fedvault.formats.statements import Statement, StoredModel
 from fedvault.ledger.access.authorization import check_statement
 from fedvault.masking.projection import add_projections
-from fedvault.masking.seeds import compute_challenge, verify_released_seeds
+from fedvault.masking.seeds import Mask, compute_challenge, verify_released_seeds
 from fedvault.remote.inspectors import fetch_released_seeds
 from fedvault.remote.ledger_client import Head
 from fedvault.remote.transfers import TIMER_RESOLUTION_SECONDS
@@ -71,6 +71,8 @@ class RoundRunner:
         self._inputs = InputReader(context, self.workspace)
         # The computed slices, by decision digest and partition.
         self._results: dict[tuple[bytes, range], list[ModelSlice]] = {}
+        # The result of `verify_released_seeds`, by decision digest and seeds. It is quadratic in the inputs.
+        self._masks: dict[tuple[bytes, bytes], list[Mask]] = {}
         self._spool = ModelSpool(context.data_directory, self.workspace.max_memory_bytes / 4)
         self._tasks: dict[jobs.Job, asyncio.Task[None]] = {}
         self._is_changed = asyncio.Event()
@@ -195,7 +197,9 @@ class RoundRunner:
         if job.seeds is not None:
             parameters = self.coordinator.view.mask_parameters
             inputs = {item.member: item.masking for item in job.statements if item.masking}
-            masks = verify_released_seeds(parameters, inputs, job.seeds)
+            if (key := (job.decision_digest, job.seeds)) not in self._masks:
+                self._masks = {key: verify_released_seeds(parameters, inputs, job.seeds)}
+            masks = self._masks[key]
             return MaskedFormula(
                 unclipped, masks, parameters.compute_mean_step(inputs), parameters.delta_bits
             )
