@@ -69,11 +69,14 @@ def test_round_fails_after_the_timeout_if_seeds_are_missing(scenario):
 
 @pytest.mark.parametrize(("arrivals", "machine_count"), [(SPREAD, 4), (BURST, 3)])
 def test_first_standby_works_only_outside_a_burst_and_the_final_reports_are_short(arrivals, machine_count):
-    scenario = Scenario(16, 1, 1, max_delay_seconds=0.01, arrival_seconds=arrivals)
-    counters = (simulation := Simulation(scenario, 0).run()).counters
-    assert counters["read slices"] == counters["projected slices"] == machine_count * 16
-    assert counters["computed slices"] == machine_count
-    assert max(simulation.final_report_sizes) < 8 * 1024
+    """Work takes no time here, so the active machines can attest before the standby has the last update."""
+    scenario, counts = Scenario(16, 1, 1, max_delay_seconds=0.01, arrival_seconds=arrivals), set()
+    for seed in range(4):
+        counters = (simulation := Simulation(scenario, seed).run()).counters
+        counts.add((counters["read slices"], counters["projected slices"], counters["computed slices"]))
+        assert max(simulation.final_report_sizes) < 8 * 1024
+    overtaken = {(63, 63, 3)} if machine_count == 4 else set()
+    assert counts - overtaken == {(machine_count * 16, machine_count * 16, machine_count)}
 
 
 def test_partitions_share_their_reads_while_the_parent_is_still_loading():
