@@ -126,14 +126,18 @@ class Operator:
     def hash_files(self, paths):
         return dict(zip(map(get_shard_name, paths), self.executor.map(hash_file, paths), strict=True))
 
-    def delete_nodes(self, names):
-        """Kill and wipe the nodes; return the hash of each file that they had, by name without generation."""
+    def wipe_nodes(self, names):
         control.stop_processes(self.cluster, names, grace_seconds=0)
-        hashes = self.hash_files(self.list_files(names))
         for directory in map(self.cluster.get_data_directory, names):
             shutil.rmtree(directory)
             directory.mkdir()
         self.cluster.sync_file_system()
+
+    def delete_nodes(self, names):
+        """Kill and wipe the nodes; return the hash of each file that they had, by name without generation."""
+        control.stop_processes(self.cluster, names, grace_seconds=0)
+        hashes = self.hash_files(self.list_files(names))
+        self.wipe_nodes(names)
         return hashes
 
     def check_rebuilt_files(self, hashes):
@@ -147,7 +151,7 @@ class Operator:
         self.wait_until_healthy()
         time.sleep(SETTLE_SECONDS)
 
-    def start_watching(self, move_count):
+    def start_watching(self, move_count, timeout=TIMEOUT):
         """Return a future of (time, moves, blobs) for each block, until `move_count` moves have committed.
 
         It fails after STALL_SECONDS without a move.
@@ -174,7 +178,7 @@ class Operator:
                     commits += [(time.time(), sum(moves), len(moves))] if moves else []
             return commits
 
-        return self.executor.submit(self.auditor.run, watch_blocks(), TIMEOUT)
+        return self.executor.submit(self.auditor.run, watch_blocks(), timeout)
 
 
 @contextmanager

@@ -9,7 +9,7 @@ import subprocess
 import threading
 import time
 from collections import Counter, defaultdict
-from dataclasses import asdict
+from dataclasses import asdict, dataclass
 from datetime import datetime
 from fnmatch import fnmatch
 from functools import partial
@@ -21,10 +21,12 @@ from fedvault.home.directory import Home
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench import usage
 from fedvault.local_cluster.bench.member import MemberGroup, MemberLocation
-from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, TRAFFIC_PRESETS
+from fedvault.local_cluster.bench.traffic import PLAIN_TRAFFIC, TRAFFIC_PRESETS, Traffic
 from fedvault.local_cluster.bench.workers import WorkerGroup
 
 MAX_MEMBER_PROCESSES = 32
+# Every validator has committed model 0's block after this time.
+SETTLE_SECONDS = 5
 
 # Release 0.2's package lacks this module, which imports only the standard library.
 socket_counters = runpy.run_path(
@@ -36,11 +38,22 @@ def read_socket_bytes():
     return dict(socket_counters["read_socket_bytes"]())
 
 
-def select_traffic(preset, round_number, config):
-    """Round 1 has no history to audit. Releases before 0.4 have no masked rounds."""
-    if round_number > 1:
-        return TRAFFIC_PRESETS[preset]
-    return TRAFFIC_PRESETS[preset].get_warm_up(True) if getattr(config, "is_masked", False) else PLAIN_TRAFFIC
+@dataclass(frozen=True)
+class TrafficAfterHistory(Traffic):
+    """The updates of the first `history_count` rounds do not decrypt, so auditors skip them."""
+
+    history_count: int = 0
+
+    def draw_audited_round(self, generator, last_round):
+        return self.history_count + super().draw_audited_round(generator, last_round - self.history_count)
+
+
+def select_traffic(options, round_number, config):
+    """The first real round has no history to audit. Releases before 0.4 have no masked rounds."""
+    traffic, (history_count, _) = TRAFFIC_PRESETS[options.traffic], options.history
+    if round_number > history_count + 1:
+        return TrafficAfterHistory(**asdict(traffic), history_count=history_count)
+    return traffic.get_warm_up(True) if getattr(config, "is_masked", False) else PLAIN_TRAFFIC
 
 
 def read_host_cpu_ticks():
@@ -75,6 +88,19 @@ class Host:
             aggregators = [process for process in self._servers if process.role == "aggregator"]
             control.spawn_processes(self._cluster, aggregators, {"FEDVAULT_LOG_LEVEL": "debug"})
             control.start_processes(self._cluster, timeout=self._options.timeout)
+
+    def write_history(self, channel):
+        # Releases before 0.4 lack its imports.
+        from benchmarks.distributed.stored_history import StoredHistory
+
+        time.sleep(SETTLE_SECONDS)
+        control.stop_processes(self._cluster)
+        if validator := next((item for item in self._servers if item.role == "validator"), None):
+            history = StoredHistory(self._cluster, validator, *self._options.history)
+            history.write_rounds(channel.exchange_value)
+        else:
+            channel.exchange_value(None)
+        self._start_servers()
 
     def start_members(self):
         for group in self._groups:
@@ -126,7 +152,7 @@ class Host:
         return {"jobs": jobs, "warnings": warnings}
 
     def run_round(self, channel, round_number, spread_seconds):
-        traffic = select_traffic(self._options.traffic, round_number, self._config)
+        traffic = select_traffic(self._options, round_number, self._config)
         schedules = traffic.draw_schedules(self._trainer_count, spread_seconds, round_number)
         self._call_members("prepare_updates", traffic.draw_norm_factors(self._trainer_count))
         # Release 0.2 lacks `sync_file_system`.

@@ -86,7 +86,7 @@ class RoundRecorder:
     def record_round(self, spread_seconds, idle_seconds):
         time.sleep(idle_seconds)
         round_number = self.model.next_round
-        traffic = select_traffic(self._options.traffic, round_number, self.config)
+        traffic = select_traffic(self._options, round_number, self.config)
         times, audit_seconds = self._time_round(traffic)
         hosts = self._barrier.receive_values()
         self.model = fetch_checked_model(self._client, self.model, traffic, self._options.timeout)
@@ -123,6 +123,10 @@ def coordinate_rounds(barrier, options):
         member_hosts = assign_members(barrier.descriptions, options.trainers)
         barrier.send_values(found_consortium(options, barrier.descriptions, member_hosts, directory))
         founded_at = time.monotonic()
+        if options.history[0]:
+            barrier.release_hosts()
+            votes = barrier.receive_values()
+            barrier.send_values([list(filter(None, votes))] * len(votes))
         barrier.release_hosts()
         recorder = RoundRecorder(stack, barrier, options, ClusterDirectory(directory).auditor_home)
         barrier.release_hosts()
@@ -183,6 +187,13 @@ def parse_rounds(context, parameter, values):
     help="Signal the servers that match, such as 'member-01-*', SECONDS after the round's last submission "
     "starts. They resume or restart after the round.",
 )
+@click.option(
+    "--history",
+    type=(int, int),
+    default=(0, 0),
+    metavar="COUNT DENSE",
+    help="First write COUNT past masked rounds, of which DENSE use disk space. See stored_history.py.",
+)
 @click.option("--per-member", is_flag=True, help="Also print each member's median times.")
 @click.option("--keep", is_flag=True, help="Leave the servers running, with their data in DIRECTORY/cluster.")
 def main(hosts, **values):
@@ -201,10 +212,13 @@ def main(hosts, **values):
             install_package(package, options, cluster)
             cleanup.callback(control.stop_processes, cluster, grace_seconds=0)
             host = Host(stack, options, cluster, package["members"])
+            if options.history[0]:
+                channel.exchange_value(None)
+                host.write_history(channel)
             channel.exchange_value(None)
             host.start_members()
             channel.exchange_value(None)
-            for round_number, (spread_seconds, _) in enumerate(options.rounds, 1):
+            for round_number, (spread_seconds, _) in enumerate(options.rounds, options.history[0] + 1):
                 host.run_round(channel, round_number, spread_seconds)
         if options.keep:
             cleanup.pop_all()
