@@ -28,9 +28,11 @@ def add_host_options(command):
         click.option("--index", type=click.IntRange(0), required=True, help="This host's index in --hosts."),
         click.option(
             "--role",
-            type=click.Choice(["member", "aggregator", "trainer", "auditor", "inspector"]),
+            type=click.Choice(
+                ["member", "aggregator", "trainer", "auditor", "inspector", "inspector-worker"]
+            ),
             default="member",
-            help="This host's role. A trainer host has no servers. The last two have no member.",
+            help="This host's role. A trainer host has no servers. The last three have no member.",
         ),
         click.option("--listen-host", default="0.0.0.0", show_default=True),
         click.option("--base-port", default=7400, show_default=True, help="The barrier's; others follow it."),

@@ -1,8 +1,11 @@
 """The founding of a consortium on host 0, and the installation of each host's members."""
 
 import base64
+import subprocess
+import sys
 import tempfile
 import tomllib
+from collections import Counter
 from pathlib import Path
 
 import click
@@ -14,6 +17,8 @@ from fedvault.home.directory import INITIAL_MODEL_FILE_NAME
 from fedvault.local_cluster import creation
 from fedvault.local_cluster.directory import ClusterDirectory, Process
 from fedvault.local_cluster.synthetic import load_layout
+
+WORKER_PATHS = ("identity.json", "keys/inspector.key")
 
 
 def assign_members(descriptions, trainer_count):
@@ -31,6 +36,18 @@ def assign_inspectors(descriptions):
     """Return the host index of each neutral inspector by name."""
     indexes = [index for index, description in enumerate(descriptions) if description["role"] == "inspector"]
     return {f"inspector-{number}": index for number, index in enumerate(indexes)}
+
+
+def assign_workers(descriptions, inspector_regions):
+    """Return the inspector of each worker host by index: the one of its region with the fewest workers."""
+    names = {}
+    for index, description in enumerate(descriptions):
+        if description["role"] == "inspector-worker":
+            counts, region = Counter(names.values()), description["region"]
+            names[index] = min(
+                inspector_regions, key=lambda name: (inspector_regions[name] != region, counts[name])
+            )
+    return names
 
 
 def _create_settings(options, descriptions, member_hosts):
@@ -104,10 +121,33 @@ def found_consortium(options, descriptions, member_hosts, auditor_directory):
             return {"members": names, "processes": msgspec.to_builtins(processes), "files": files}
 
         install_package(pack_members([]), options, ClusterDirectory(auditor_directory))
-        return [
+        packages = [
             pack_members([name for name, host in owner_hosts.items() if host == index])
             for index in range(len(descriptions))
         ]
+        regions = {name: descriptions[owner_hosts[name]]["region"] for name in names}
+        for index, name in assign_workers(descriptions, regions).items():
+            home = next(seed.directory.glob(f"*s/{name}"))
+            files = {f"worker/{path}": pack_file(home / path) for path in WORKER_PATHS}
+            packages[index]["files"] |= files
+            packages[index]["inspector_address"] = next(
+                item.address for item in all_processes if (item.role, item.member) == ("inspector", name)
+            )
+        return packages
+
+
+def start_worker(stack, package, cluster, host_index):
+    """Run this host's inspector worker, if it has one, until `stack` ends. Return a list with its pid."""
+    if not (address := package.get("inspector_address")):
+        return []
+    (path := cluster.get_log_path(f"inspector-worker-{host_index}")).parent.mkdir(exist_ok=True)
+    command = ["serve", "inspector-worker", "--home", cluster.directory / "worker", "--inspector", address]
+    with open(path, "ab") as log:
+        process = stack.enter_context(
+            subprocess.Popen([sys.executable, "-m", "fedvault", *command], stderr=log)
+        )
+    stack.callback(process.terminate)
+    return [process.pid]
 
 
 def install_package(package, options, cluster):

@@ -68,7 +68,7 @@ class Host:
     def __init__(self, stack, options, cluster, names):
         self._options, self._cluster = options, cluster
         self._servers = cluster.select_processes()
-        self._log_offsets = defaultdict(int)
+        self._log_offsets, self.worker_pids = defaultdict(int), []
         self._start_servers()
         self._config = Home(cluster.auditor_home).genesis.config
         trainers = list(self._config.trainers)
@@ -115,6 +115,7 @@ class Host:
 
     def _list_processes(self):
         yield from (("member", pid) for pid in self._members.pids)
+        yield from (("inspector", item) for pid in self.worker_pids for item in usage.list_process_tree(pid))
         for process in self._servers:
             if pid := self._cluster.get_pid(process.name):
                 yield from ((process.role, item) for item in usage.list_process_tree(pid))

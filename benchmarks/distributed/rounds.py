@@ -24,7 +24,7 @@ from blake3 import blake3
 import fedvault
 from benchmarks.distributed import report
 from benchmarks.distributed.barrier import add_host_options, join_barrier
-from benchmarks.distributed.consortium import assign_members, found_consortium, install_package
+from benchmarks.distributed.consortium import assign_members, found_consortium, install_package, start_worker
 from benchmarks.distributed.host import Host, select_traffic
 from fedvault.errors import IntegrityError
 from fedvault.local_cluster import control
@@ -215,6 +215,7 @@ def main(hosts, **values):
             if options.history[0]:
                 channel.exchange_value(None)
                 host.write_history(channel)
+            host.worker_pids = start_worker(stack, package, cluster, options.index)
             channel.exchange_value(None)
             host.start_members()
             channel.exchange_value(None)

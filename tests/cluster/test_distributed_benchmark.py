@@ -76,6 +76,15 @@ def test_masked_rounds_have_an_inspector_on_its_own_host(run_rounds, tmp_path):
     assert results[1]["hosts"][0]["requests"]["inspector InspectUpdate"] == len(results[1]["members"])
 
 
+def test_worker_host_works_for_the_inspector(run_rounds, tmp_path):
+    roles = {0: ["--role", "inspector"], 5: ["--role", "inspector-worker"]}
+    hosts = run_rounds(lambda index: [*roles.get(index, ()), "0x2"])
+    assert [(host.returncode, host.stderr) for host in hosts if host.returncode] == []
+    result = json.loads((tmp_path / "output/rounds.jsonl").read_text().splitlines()[-1])
+    assert [index for index, host in enumerate(result["hosts"]) if "inspector" in host["roles"]] == [0, 5]
+    assert "connected to the inspector" in (tmp_path / "output/inspector-worker-5.log").read_text()
+
+
 def test_config_overrides_the_defaults_and_a_hosts_description(tmp_path):
     (config := tmp_path / "consortium.toml").write_text(
         'rounds.min_updates = 4\n[[members]]\nname = "member-01"\nregion = "north"\nroles = ["trainer"]\n'
