@@ -116,6 +116,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2622 Concentrated changes](2622-concentrated-changes.md) | A client refuses a change whose 256 largest values leave under a quarter of its norm. | Holds |
 | [2623 Near copies that passed](2623-near-copies-that-passed.md) | Comparisons ignore momentum, cover exports and restored homes, and integrations randomize a repeated direction. | Holds |
 | [2624 Unequal weights](2624-unequal-weights.md) | An absent trainer's bound leaves the others a fine step. Round 1 stays coarse. | Holds |
+| [2660 A long repair beside rounds](2660-a-long-repair-beside-rounds.md) | 8 lost nodes were repaired in 647 s on separate machines, at half of the links' limit. Bursts took 17% longer. | Holds |
 
 ## Ledger
 

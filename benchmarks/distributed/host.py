@@ -17,6 +17,7 @@ from itertools import chain
 from pathlib import Path
 
 from benchmarks.distributed.activity import sample_activity
+from benchmarks.distributed.trainer_links import reset_periodically, select_gateways
 from fedvault.home.directory import Home
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench import usage
@@ -80,6 +81,8 @@ class Host:
         ]
         process_count = min(len(locations), MAX_MEMBER_PROCESSES)
         self._groups = [locations[index::process_count] for index in range(process_count)]
+        if options.gateways and options.role == "trainer":
+            os.environ["FEDVAULT_GATEWAY"] = select_gateways(self._config, names[0])
         self._members = WorkerGroup(stack)
 
     def _start_servers(self):
@@ -177,6 +180,7 @@ class Host:
         with (
             usage.measure_cpu_seconds(processes) as cpu_seconds,
             sample_activity([pid for _, pid in processes]) as activity,
+            reset_periodically(self._members.pids, dict(self._options.resets).get(round_number)) as resets,
         ):
             for timer in faults:
                 timer.daemon = True
@@ -201,6 +205,7 @@ class Host:
         report = {"roles": roles, "cpu_use": busy_ticks / max(1, total_ticks), **self._read_log_events(start)}
         report |= {
             "activity": activity,
+            "reset_counts": resets,
             "member_indexes": [item.member_index for item in chain(*self._groups)],
         }
         if faults:

@@ -187,6 +187,15 @@ def parse_rounds(context, parameter, values):
     help="Signal the servers that match, such as 'member-01-*', SECONDS after the round's last submission "
     "starts. They resume or restart after the round.",
 )
+@click.option("--gateways", is_flag=True, help="A trainer host connects only to two members of its region.")
+@click.option(
+    "--reset",
+    "resets",
+    type=(int, float),
+    multiple=True,
+    metavar="ROUND SECONDS",
+    help="Reset every connection of the trainers at this interval. It needs `ss` and CAP_NET_ADMIN.",
+)
 @click.option(
     "--history",
     type=(int, int),
