@@ -51,13 +51,13 @@ def reflect_challenges():
     """Answer each challenge by sending it to the challenger."""
 
     @wrap_method(Reads, "__init__")
-    def initialize(original, reads, node):
+    def initialize(original, reads, node, partial_uploads):
         async def answer_challenge(peer, request):
             record_fault()
             (challenger,) = (item for item in node.replica.config.nodes.values() if item.name == peer.name)
             return await node.pool.call(challenger.endpoint, request, ChallengeAnswer)
 
-        original(reads, node)
+        original(reads, node, partial_uploads)
         reads.answer_challenge = answer_challenge
 
 
