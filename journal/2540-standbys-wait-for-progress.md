@@ -41,3 +41,15 @@ There a takeover is 1.7 GB, or 13 s, and 33 updates counted as a short backlog.
 | Now, with a region killed at the last commit | 13.5, 13.8 | 1.38, 1.35 |
 
 The model gains bytes and no time, because five links are 1.6 times slower and the others have room. Replacing those five machines is 0.125 of the rest. The model has no tunnels that take CPU time.
+
+## Emulated links
+
+6 servers on 200 Mbit/s and 6 trainers that upload at 24 Mbit/s each submitted 60 MB under `fedvault bench --network`. Three readers need 2,160 MB. Each row is one round after a warm-up,
+and the second also has [2542](2542-reads-during-an-upload.md).
+
+| | Aggregators received, MB | Nodes sent, MB | Aggregators' CPU, s | Last saved, s | From there to the decision, s | Burst, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 3,492 | 4,005 | 31 | 31 | 4.9 | 39.1 |
+| Now | 2,416 | 2,937 | 26 | 35 | 0.7 | 38.9 |
+
+**These runs show no gain in time.** Their 3 cores were saturated, so earlier reads only delayed the uploads. In the warm-up rounds, the decision followed after 3.0 s before, and after 4.1 s now.

@@ -14,4 +14,4 @@ bounds the bytes on the link, so buffers approach the limit only while every rea
 The lying sender was not the cause. Correct senders announce a holder when its shard enters the socket, and an aggregator's request can overtake a small shard. The node refused it, and a read
 tried each source once. After four such refusals, the read needed the stalling holder, and waited for its timeout.
 
-A source that was asked before the certificate is now asked once more after it. Announcements still cannot multiply the requests.
+A source that was asked before the certificate is now asked once more after it. Announcements still cannot multiply the requests. The same case then took 1.5 and 1.3 s, beside a healthy 1.2.

@@ -28,7 +28,8 @@ T = TypeVar("T")
 
 TABLE_HEDGE_SECONDS = 0.3
 # A window is the stripes of one request to each holder. These are the most for its plaintext and a request.
-MAX_WINDOW_BYTES, MAX_REQUEST_BYTES = 12 * 2**20, 2**23
+# Six of the largest stripes fit with their padding, so a worker's usual share is one request (journal/2543).
+MAX_WINDOW_BYTES, MAX_REQUEST_BYTES = 13 * 10**6, 2**23
 WINDOWS_IN_FLIGHT = 4
 
 

@@ -92,9 +92,14 @@ def test_certified_holders_replace_an_announced_one_at_once():
     assert shard_count == 10 and seconds < 0.1
 
 
-@pytest.mark.parametrize(("data_shards", "expected_count"), [(1, 8), (2, 6), (10, 6)])
+@pytest.mark.parametrize(("data_shards", "expected_count"), [(1, 8), (2, 5), (10, 5)])
 def test_window_bounds_the_bytes_of_a_request(data_shards, expected_count):
     header = BlobHeader(1, MODEL_MEMBER, PayloadShape(0, 15 * 10**6, 4), Code(data_shards, 4))
     geometry = Geometry(header)
     counts = [len(window) for window in ShardReader(None, bytes(32)).list_windows(header, geometry.stripes)]
     assert len(counts) == expected_count and max(counts) * geometry.chunk_bytes <= MAX_REQUEST_BYTES
+
+
+def test_six_of_the_largest_stripes_are_one_window():
+    header = BlobHeader(1, "member-00", PayloadShape(128, 320 * 2**19, 4), Code(10, 4))
+    assert ShardReader(None, bytes(32)).list_windows(header, range(12)) == [range(6), range(6, 12)]
