@@ -91,8 +91,8 @@ def load_pinned_model(
         return checkpoints.replace_base_digest(spec, card_digest, card_config), payload
     if model:
         print_progress(
-            f"warning: {checkpoints.describe_missing_checkpoint(name)}, so this command neither pins nor "
-            "checks its digest, and a trainer that cannot identify the base model is refused. Pass its "
-            "directory as --base-model"
+            f"warning: {checkpoints.describe_missing_checkpoint(name)}. This command neither pins nor "
+            "checks the base model's digest, and a trainer that cannot identify that model is refused. Pass "
+            "its directory as --base-model"
         )
     return spec, payload
