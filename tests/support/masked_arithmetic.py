@@ -12,7 +12,7 @@ from fedvault.formats.spec import AdapterSpec, TensorSpec
 from fedvault.formats.state import ModelReference, RoundState, UpdateEntry
 from fedvault.masking import seeds as seed_lists
 from fedvault.masking.decision import decide_masked_round, derive_baseline
-from fedvault.masking.inspection import inspect_update
+from fedvault.masking.inspection import check_inspection, list_inspection_jobs, project_masks
 from fedvault.masking.layout import SliceLayout
 from fedvault.masking.projection import project_slices
 from fedvault.masking.rounds import MaskParameters, open_masked_round
@@ -31,6 +31,12 @@ class Submission(NamedTuple):
     masking: object
     seeds: bytes
     words: np.ndarray
+
+
+def inspect_update(parameters, member, fingerprint, masking, seeds):
+    """Run an inspector's jobs and its check in this process."""
+    jobs = list_inspection_jobs(parameters, member, fingerprint, masking, seeds)
+    check_inspection(parameters, member, masking, map(project_masks, jobs))
 
 
 def get_secret(name):

@@ -51,11 +51,3 @@ def check_inspection(
     limit = parameters.compute_limit(member, masking.norm, masking.clip_factor)
     if not is_within_limit(add_projections([masking.projection, *job_results]), limit):
         raise InvalidInputError(f"the projection of the update of {member!r} exceeds limit={limit}")
-
-
-def inspect_update(
-    parameters: MaskParameters, member: str, fingerprint: bytes, masking: Masking, seeds: bytes
-) -> None:
-    """Run the jobs and the check in this process."""
-    jobs = list_inspection_jobs(parameters, member, fingerprint, masking, seeds)
-    check_inspection(parameters, member, masking, map(project_masks, jobs))

@@ -3,9 +3,9 @@
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.inspector_requests import InspectUpdate
-from fedvault.masking.inspection import inspect_update
 from fedvault.masking.seeds import list_released_seeds, select_seeds
 from tests.support.consortium import get_key
+from tests.support.masked_arithmetic import inspect_update
 
 
 class Inspector:
