@@ -4,10 +4,12 @@ import asyncio
 import time
 from contextlib import asynccontextmanager
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
 from fedvault.network.limits import Limits
+from fedvault.network.liveness import Liveness
 from fedvault.network.server import Reply
 from fedvault.runtime.tasks import start_tasks
 from tests.unit.network.support import (
@@ -181,3 +183,39 @@ async def test_unused_session_is_closed_and_its_peer_is_not_down():
         assert not pool.is_down(endpoint) and pool.get_peer(endpoint).connection is None
         pool.notify(endpoint, Echo())
         await wait_until(lambda: server.tasks)
+
+
+class CheckedLiveness(Liveness):
+    def __init__(self, limits=LIMITS):
+        super().__init__(limits)
+        self.check_count = 0
+        self.start(self.count_check)
+
+    def count_check(self):
+        self.check_count += 1
+
+
+@run_async
+async def test_checks_that_are_due_together_share_a_timer(monkeypatch):
+    loop = mock.Mock(wraps=asyncio.get_running_loop())
+    loop.time.return_value = now = asyncio.get_running_loop().time()
+    with monkeypatch.context() as patch:
+        patch.setattr(asyncio, "get_running_loop", lambda: loop)
+        stopped, idle, *others = [CheckedLiveness() for _ in range(10)]
+        stopped.stop()
+        idle.schedule_check(is_idle=True)
+    await wait_until(lambda: all(item.check_count for item in others))
+    assert [item.check_count for item in (stopped, idle, *others)] == [0, 0] + [1] * 8
+    assert loop.call_at.call_count == 2
+    assert loop.call_at.call_args.args[0] <= now + LIMITS.idle_ping_interval
+
+
+@run_async
+async def test_check_is_skipped_if_an_earlier_check_of_its_timer_stops_it():
+    first, second, third = Liveness(LIMITS), Liveness(LIMITS), Liveness(LIMITS)
+    calls = []
+    first.start(second.stop)
+    second.start(lambda: calls.append("second"))
+    third.start(lambda: calls.append("third"))
+    await wait_until(lambda: calls)
+    assert calls == ["third"]
