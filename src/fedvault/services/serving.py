@@ -1,6 +1,7 @@
 """The entry point of a server process: it selects the service, and cancels it on a signal."""
 
 import asyncio
+import gc
 import importlib
 import logging
 import os
@@ -90,5 +91,7 @@ def run_service(options: ServiceOptions) -> None:
     options.home.load_secrets(options.key_name)
     consortium_id = options.home.genesis.consortium_id
     logger.info("starting", extra={"pid": os.getpid(), "consortium_id": consortium_id.hex()})
+    # A full collection blocks the event loop, and would otherwise traverse every imported module for 10 ms.
+    gc.freeze()
     run_event_loop(run_until_signal(partial(service, options)))
     logger.info("stopped")
