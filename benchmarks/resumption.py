@@ -104,9 +104,8 @@ def measure_round(cluster, options):
             break
     if not options.one_trainer:
         arguments = "model", "get", "--round", 1, "--wait", "--output", directory / "model-1"
-        asyncio.run(
-            run_command(cluster, options, length / 2 if genesis.config.is_masked else length, *arguments)
-        )
+        bits = genesis.config.rounds.delta_bits if genesis.config.is_masked else 32
+        asyncio.run(run_command(cluster, options, length * bits / 32, *arguments))
     arguments = "update", "get", "--round", 1, "--member", "member-00", "--output", directory / "update-1"
     asyncio.run(run_command(cluster, options, length, *arguments))
 

@@ -1,6 +1,6 @@
 """The seconds from a masked round's close or decision to the model, if servers fail at that moment.
 
-python -m benchmarks.round_end_faults none leader inspector region [--at decision] [--signal KILL]
+python -m benchmarks.round_end_faults none leader inspector holder region [--at decision] [--signal KILL]
 
 The model is small and the cluster is on loopback, so a time above that of `none` is spent in timeouts. STOP
 is a silent failure. Each line has the time at which the last remaining process finished each step.
@@ -17,6 +17,7 @@ from datetime import datetime
 from pathlib import Path
 
 from fedvault.consensus.context import ValidatorSet
+from fedvault.ledger.storage.model_holders import ModelHolders
 from fedvault.local_cluster import control
 from tests.cluster.harness import TIMEOUT, run_cluster, write_sliced_layout
 
@@ -32,6 +33,12 @@ def select_processes(cluster, fault, head):
         return [item for item in processes if item.name == head.config.identities[key].name]
     if fault == "inspector":
         return [item for item in processes if item.member == INSPECTORS[number % len(INSPECTORS)]]
+    if fault == "holder":
+        config, consortium_id = head.config, cluster.genesis.consortium_id
+        node_id = ModelHolders(
+            config, config.storage, consortium_id, head.state.round.round_id
+        ).default_node_ids[0]
+        return [item for item in processes if item.name == config.nodes[node_id].name]
     regions = sorted({member.region for member in head.config.members})
     return [item for item in processes if fault == "region" and item.region == regions[number % len(regions)]]
 
@@ -88,7 +95,7 @@ def run_round(cluster, fault, is_at_decision, signal_number):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("faults", nargs="+", choices=["none", "leader", "inspector", "region"])
+    parser.add_argument("faults", nargs="+", choices=["none", "leader", "inspector", "holder", "region"])
     parser.add_argument("--at", choices=["close", "decision"], default="decision")
     parser.add_argument("--signal", choices=["STOP", "KILL"], default="STOP")
     parser.add_argument("--members", type=int, default=12)
