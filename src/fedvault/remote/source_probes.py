@@ -39,7 +39,9 @@ class SourceProbes:
     async def _probe_source(self, peer: Endpoint, index: int) -> None:
         request = ReadModelDelta(self._round_id, index, is_probe=True)
         with suppress(FedvaultError):
-            await self._pool.call(peer, request, None, timeout=compute_transfer_timeout(0))
+            await self._pool.call(
+                peer, request, None, timeout=compute_transfer_timeout(0), is_idempotent=True
+            )
             self._ready_peers.add(peer)
         self._failed_count += peer not in self._ready_peers
         reachable_count = len(self._probed_slices) - self._failed_count

@@ -162,7 +162,7 @@ class Pool:
             times.append(read_loop_time())
         return tuple(times)
 
-    async def call(self, endpoint, request, response_type, *, into=b"", timeout, min_byte_rate=None):
+    async def call(self, endpoint, request, response_type, *, into=b"", **options):
         links, session = self._links, self.get_peer(endpoint)
         session.requested_bytes += len(into)
         if (count := session.count_connections(session.requested_bytes)) > session.connection_count:
