@@ -16,3 +16,14 @@ Every other new masked task gets 8 bits: at founding, from `--create-task`, and 
 | --- | --- | --- | --- |
 | distilgpt2, all 82M values, on the batches of `benchmarks.full_fine_tuning`, rounded without a cluster | 4.181765 | 4.181767 | 0.48% |
 | MiniLM with LoRA, 40 members, three seeds (from 2380) | | -0.002 to -0.003%; +0.011% with SGD | 0.62%; 0.97% |
+
+## Times
+
+With 50M values, through a proxy of 100 Mbit/s on loopback, `model get` read 1.02 times the 50 MB delta in 5.0 s, of which the link needs 4.0 and the command 1.1 without a proxy. Two resets added 0.6 s and 8 MB.
+So the download runs at the link's rate, and the large consortium's should take about 15 s instead of 27 to 30. That is a projection. On stock hosts, 8 bits gained about 0.2 s in [2381](2381-the-certificate-still-follows-the-shards.md).
+
+## Fewer bits
+
+With 4 bits, the same distilgpt2 run ended at 4.181472, with an error of 8.7% of each change. So learning would allow them, and they would save a slow trainer another 7 s. **They were rejected for a liar's effect.**
+A row's step follows its largest value m, and a liar can raise m with one value in each row. With the largest code K, rounding then moves the row by up to 8m/K, beside the liar's own m.
+Together that is `sqrt(1 + (8/K)^2)` times m: 1.002 for 8 bits, 1.03 for 6, and 1.5 for 4. Rows of 64 would make the last one 1.15. 6 bits would save 3.4 s there, and were not built.

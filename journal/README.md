@@ -91,6 +91,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2363 An aggregator's memory and disk](2363-aggregator-memory-and-disk.md) | The parent, the sums and model 0 go to files, and the memory limit follows the trainers. Summed slices are kept. | Holds |
 | [2380 A model delta of 8 bits](2380-a-model-delta-of-8-bits.md) | 8 bits round to nearest and cost no loss. They are a setting, because a model then differs from FedAvg by 0.6% of its change. | Revised by [2560](2560-8-delta-bits-by-default.md) |
 | [2560 8 delta bits by default](2560-8-delta-bits-by-default.md) | A large model without running statistics gets 8 bits, which halves every download. | Holds |
+| [2561 Reads from the sources that are ready](2561-reads-from-the-sources-that-are-ready.md) | A delta is read once its source has it. The slowest machines still bound the round. | Holds |
+| [2562 The substitute of a slow holder](2562-the-substitute-of-a-slow-holder.md) | A slow holder is hedged 0.3 s earlier, by a node that is already connected. | Holds |
 | [2381 The certificate still follows the shards](2381-the-certificate-still-follows-the-shards.md) | Certifying first gains the slowest member at most 0.1 s. Members hash their deltas before the attestation, and default holders are always asked. | Holds |
 | [2400 One port for each member](2400-one-port.md) | A front hands each accepted socket to the server that its ClientHello names, and exits with its last server. | Holds |
 | [2401 Gateways](2401-gateways.md) | Sessions share four connections to a member's port, which forwards only after the target has proved its key. A late echo leaves it. | Holds |
