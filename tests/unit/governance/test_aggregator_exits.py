@@ -22,10 +22,12 @@ EXIT = [SetAggregators(removed=("member-00",)), SetState("member-00", "suspended
     ],
 )
 def test_draft_names_the_aggregator_that_it_drops(draft, expected):
-    head = Scenario().ledger.head
+    head = (chain := Scenario().ledger).head
 
     async def read_barrier():
         return head
 
-    ledger = SimpleNamespace(task="default", read_barrier=read_barrier, shared=SimpleNamespace(head=head))
+    ledger = SimpleNamespace(
+        genesis=chain.genesis, task="default", read_barrier=read_barrier, shared=SimpleNamespace(head=head)
+    )
     assert asyncio.run(resolve_changes(ledger, draft)) == expected
