@@ -1,5 +1,8 @@
 """A trainer on a slow link sends its payload once, and storage nodes add the parity."""
 
+import asyncio
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,11 +10,13 @@ from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.storage_requests import FailedIndexes, ForwardStripes
 from fedvault.ledger.storage.placement import select_nodes
 from fedvault.remote.shard_writer import rank_upload_nodes
+from fedvault.services.storage.ingest.partial_uploads import PartialUploads
+from fedvault.services.storage.reads import Reads
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import write_sliced_layout
 from tests.support import faulty_storage
 from tests.support.crafted_blobs import call_node, get_error_code
-from tests.support.faulty_servers import count_faults, start_faulty
+from tests.support.faulty_servers import count_faults, start_faulty, wrap_method
 from tests.support.proxied_commands import MEMBER, count_proxy_bytes, write_update
 
 
@@ -35,6 +40,34 @@ def test_payload_crosses_the_link_once(create_cluster, tmp_path, slice_count):
     )
     # On a busy machine, a holder that lags behind the others gets its shard directly.
     assert length < byte_count < 2.2 * length
+    check_round(cluster)
+
+
+def hold_last_stripe_until_a_read(marker_path):
+    """No shard of an update completes before some node has served chunks of it."""
+
+    @wrap_method(Reads, "read_shard")
+    async def read_shard(original, reads, peer, request, *arguments):
+        reply = await original(reads, peer, request, *arguments)
+        if len(reply.body) and not request.blob.header.is_model:
+            Path(marker_path).touch()
+        return reply
+
+    @wrap_method(PartialUploads, "store_chunks")
+    async def store_chunks(original, uploads, upload, stripes, data):
+        header = upload.file.blob.header
+        is_held = not header.is_model and stripes.stop == Geometry(header).stripe_count
+        while is_held and not Path(marker_path).exists():
+            await asyncio.sleep(0.05)
+        return await original(uploads, upload, stripes, data)
+
+
+def test_aggregators_read_during_the_upload(create_cluster, tmp_path):
+    cluster = create_slow_trainer(create_cluster, tmp_path, 280)
+    start_faulty(cluster, hold_last_stripe_until_a_read, cluster.list_names("storage"), tmp_path / "marker")
+    write_update(cluster, tmp_path / "update")
+    cluster.run_cli("submit", tmp_path / "update", "--round", 1, "--timeout", 60, home=MEMBER)
+    assert (tmp_path / "marker").exists()
     check_round(cluster)
 
 
