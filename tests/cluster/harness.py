@@ -14,8 +14,10 @@ from pathlib import Path
 from fedvault.adapters.base_config import read_base_config
 from fedvault.adapters.base_model import compute_base_digest, find_checkpoint, replace_base_digest
 from fedvault.adapters.reader import build_payload, create_spec
+from fedvault.client.submitting.adapter_tags import list_adapter_tags
 from fedvault.formats.blobs import SEGMENT_ELEMENTS
 from fedvault.founding.settings import convert_settings
+from fedvault.home.directory import Home
 from fedvault.local_cluster import control
 from fedvault.local_cluster.creation import count_ports, create_cluster
 from fedvault.local_cluster.directory import AUDITOR_NAME, ClusterDirectory
@@ -193,8 +195,12 @@ class Cluster(ClusterDirectory):
         assert compute_fingerprint(payload, statement.blob.header.size) == statement.fingerprint
         return statement.adapter_fingerprint.hex()
 
-    def compute_adapter_fingerprint(self, tensors):
-        return compute_fingerprint(build_payload(tensors, self.genesis.spec)).hex()
+    def compute_adapter_fingerprint(self, tensors, member):
+        """Return what the member's statement has in a round of the genesis's privacy."""
+        fingerprint = compute_fingerprint(build_payload(tensors, self.genesis.spec))
+        if self.genesis.config.is_masked:
+            return list_adapter_tags(Home(self.get_home(member)), fingerprint)[0].hex()
+        return fingerprint.hex()
 
     def run_round(self, members=None, task="default"):
         """Submit an update for each of `members`, by default all, and return the round's model."""

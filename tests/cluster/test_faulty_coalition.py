@@ -52,7 +52,7 @@ def test_correct_model_is_certified_and_confirmed(
         current.check_model()
         with Client(cluster.get_home()) as client:
             for member in MEMBERS:
-                expected = cluster.compute_adapter_fingerprint(current.updates[member])
+                expected = cluster.compute_adapter_fingerprint(current.updates[member], member)
                 assert cluster.read_adapter_fingerprint(current.number, member, client) == expected
         cluster.run_cli("audit", "watch", "--once", "--first-round", current.number)
     assert [item.result for item in current.auditor.get_round(current.number).audits] == ["confirmed"]

@@ -11,6 +11,7 @@ import pytest
 from fedvault import Client, RefusedError
 from fedvault.adapters.reader import build_payload
 from fedvault.aggregation.partitions import plan_partitions
+from fedvault.client.submitting.adapter_tags import list_adapter_tags
 from fedvault.coordination import jobs
 from fedvault.shards.fingerprints import compute_fingerprint
 from fedvault.transfers.model_routes import ModelRoutes
@@ -59,6 +60,8 @@ def check_updates(cluster, current, members):
     with Client(cluster.get_home(), task=current.task) as client:
         for member in members:
             expected = compute_fingerprint(build_payload(current.updates[member], current.parent.spec))
+            if current.head.round_config.is_masked:
+                expected = list_adapter_tags(cluster.get_client(member).home, expected)[0]
             assert cluster.read_adapter_fingerprint(current.number, member, client) == expected.hex()
 
 

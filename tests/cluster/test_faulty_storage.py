@@ -24,7 +24,7 @@ def check_reads(current, model):
         assert client.get_model(current.number, timeout=TIMEOUT).payload == model.payload
     for member in current.cluster.members:
         with Client(current.cluster.get_home()) as client:
-            expected = current.cluster.compute_adapter_fingerprint(current.updates[member])
+            expected = current.cluster.compute_adapter_fingerprint(current.updates[member], member)
             assert current.cluster.read_adapter_fingerprint(current.number, member, client) == expected
 
 

@@ -17,6 +17,7 @@ from fedvault import Client, InvalidInputError, RefusedError
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
+from fedvault.client.submitting.adapter_tags import has_adapter
 from fedvault.client.submitting.sketches import compute_sketch
 from fedvault.formats.encoding import encode
 from fedvault.home.directory import Home
@@ -54,9 +55,10 @@ def get_payload(cluster, update):
     return build_payload(update, cluster.genesis.spec)
 
 
-def get_certified_adapter(cluster, certificate):
+def assert_adapter_is_certified(cluster, certificate, payload):
     ledger = (client := cluster.get_client()).session.ledger
-    return client.run(ledger.get_record(certificate.ledger_index)).record.signed.statement.adapter_fingerprint
+    statement = client.run(ledger.get_record(certificate.ledger_index)).record.signed.statement
+    assert has_adapter(Home(cluster.get_home(MEMBER)), statement, compute_fingerprint(payload))
 
 
 def get_refusal(client, update, parent):
@@ -77,7 +79,7 @@ def test_new_process_finishes_the_update_of_one_that_was_killed(create_cluster, 
     assert result.returncode == -signal.SIGKILL and client.read_last_round() == 1
     assert [path.stat().st_mode & 0o777 for path in list_outbox_files(home)] == [0o600]
     certificate = client.finish_update(parent, timeout=TIMEOUT)
-    assert get_certified_adapter(cluster, certificate) == compute_fingerprint(payload)
+    assert_adapter_is_certified(cluster, certificate, payload)
     assert client.submit_update(tmp_path / "adapter", 1, reference="set 7", timeout=TIMEOUT) == certificate
     assert list_outbox_files(home) == [] and client.finish_update(parent) is None
 
@@ -93,7 +95,7 @@ def test_damaged_outbox_file_is_replaced_and_never_sent(cluster):
         assert client.finish_update(parent, timeout=TIMEOUT) is None and not path.exists()
     path.write_bytes(data[:-4] + bytes(4))
     certificate = client.submit_update(second, 1, timeout=TIMEOUT)
-    assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, second))
+    assert_adapter_is_certified(cluster, certificate, get_payload(cluster, second))
     assert_update_is_saved(cluster, 1, MEMBER, second)
 
 
@@ -105,7 +107,7 @@ def test_pending_update_that_is_refused_yields_the_round(cluster):
     submit_until_uploaded(client, first, parent=parent)
     client.revoke_update(1, "test", timeout=TIMEOUT)
     certificate = client.submit_update(second, parent=parent, timeout=TIMEOUT)
-    assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, second))
+    assert_adapter_is_certified(cluster, certificate, get_payload(cluster, second))
 
 
 def test_refusal_removes_only_the_refused_update_from_the_outbox(cluster):
@@ -123,7 +125,7 @@ def test_refusal_removes_only_the_refused_update_from_the_outbox(cluster):
     ):
         client.submit_update(first, 1, timeout=TIMEOUT)
     certificate = client.submit_update(second, 1, timeout=TIMEOUT)
-    assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, second))
+    assert_adapter_is_certified(cluster, certificate, get_payload(cluster, second))
     assert_update_is_saved(cluster, 1, MEMBER, second)
 
 
@@ -174,9 +176,7 @@ def test_power_loss_after_the_signature_loses_no_record_of_the_update(tmp_path, 
         assert read_records() == expected and len(expected) == (6 if privacy == "masked" else 5)
         with Client(home) as client:
             certificate = client.finish_update(parent, timeout=TIMEOUT)
-        assert get_certified_adapter(cluster, certificate) == compute_fingerprint(
-            get_payload(cluster, update)
-        )
+        assert_adapter_is_certified(cluster, certificate, get_payload(cluster, update))
 
 
 @pytest.mark.parametrize("name", ["outbox", "sketches", "signed"])
@@ -344,7 +344,7 @@ def test_failed_reservation_in_the_home_reserves_nothing_at_the_validators(creat
     ):
         client.submit_update(first, parent=parent, timeout=TIMEOUT)
     certificate = client.submit_update(second, parent=parent, timeout=TIMEOUT)
-    assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, second))
+    assert_adapter_is_certified(cluster, certificate, get_payload(cluster, second))
 
 
 @pytest.mark.parametrize("fault", ["outbox_sync", "request_sync", "damaged_reservation"])
@@ -367,7 +367,7 @@ def test_reserved_update_stays_in_the_outbox_after_a_disk_fault(create_cluster, 
     with mock.patch("os.fsync", fail_sync), pytest.raises(InvalidInputError, match="was not submitted"):
         client.finish_update(parent, timeout=TIMEOUT)
     certificate = client.finish_update(parent, timeout=TIMEOUT)
-    assert get_certified_adapter(cluster, certificate) == compute_fingerprint(get_payload(cluster, update))
+    assert_adapter_is_certified(cluster, certificate, get_payload(cluster, update))
 
 
 @pytest.mark.parametrize("privacy", PRIVACIES)

@@ -26,7 +26,9 @@ def test_parent_that_was_rounded_to_16_bits_is_refused_in_a_float32_task(cluster
                 client.submit_update(round_values(parent.tensors, dtype), **origin, timeout=TIMEOUT)
     trained = round_values(cluster.create_update(MEMBER, 2, parent), "bfloat16")
     client.submit_update(trained, parent=parent.tensors, timeout=TIMEOUT)
-    assert cluster.read_adapter_fingerprint(2, MEMBER, client) == cluster.compute_adapter_fingerprint(trained)
+    assert cluster.read_adapter_fingerprint(2, MEMBER, client) == cluster.compute_adapter_fingerprint(
+        trained, MEMBER
+    )
 
 
 def test_rounding_raises_no_floating_point_error(cluster):

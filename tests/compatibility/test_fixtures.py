@@ -234,7 +234,7 @@ def test_round_repeated_after_a_rollback_to_version_1_gives_the_same_bytes(upgra
     with pytest.raises(RefusedError, match="round 3, where it became an input of a model"):
         resubmit_update(cluster, 3, "member-01", tmp_path / "parent", skip_checks=True)
     # Only a modified client repeats an input of version 1.
-    with mock.patch("fedvault.client.submitting.unchecked_submission.check_version_1_use"):
+    with mock.patch("fedvault.client.submitting.unchecked_submission.check_unlinked_use"):
         for member in cluster.members:
             resubmit_update(cluster, 3, member, tmp_path / "parent", skip_checks=True)
     expected, model = auditor.get_model(3), auditor.wait_for_model(7, TIMEOUT)

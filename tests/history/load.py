@@ -61,7 +61,9 @@ class Load:
         if is_input and (update := self.recorder.get_update(input_round, self.name)[0]):
             if update.masking:
                 store = PayloadStore(self.recorder.writer.directory)
-                tensors = decode_tensors(store.get(update.masking.adapter_fingerprint.hex()))
+                tensors = decode_tensors(
+                    store.get(store.resolve_tag(update.masking.adapter_fingerprint.hex()))
+                )
             else:
                 tensors = update.tensors
             self.recorder.submit_update(tensors, round_number, state.parent_round, True)

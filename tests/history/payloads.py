@@ -134,6 +134,14 @@ class PayloadStore:
         temporary_path.write_bytes(payload)
         temporary_path.replace(self.directory / compute_fingerprint(payload))
 
+    def save_tag(self, tag, payload):
+        """Record that a masked statement with this `adapter_fingerprint` is one of `payload`."""
+        (directory := self.directory.with_name("tags") / tag).mkdir(parents=True, exist_ok=True)
+        (directory / compute_fingerprint(payload)).touch()
+
+    def resolve_tag(self, tag):
+        return next((path.name for path in (self.directory.with_name("tags") / tag).glob("*")), tag)
+
     def get(self, fingerprint):
         path = self.directory / fingerprint
         return path.read_bytes() if path.exists() else None

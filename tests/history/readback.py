@@ -36,6 +36,8 @@ def _read_round(recorder, store, round_number):
     if state and round_number and recorder.client.home.genesis.config.is_masked:
         description = describe_masked_round(recorder.client.session.ledger, round_number)
         for operation, arguments in recorder.client.run(description, READ_TIMEOUT_SECONDS):
+            if operation == "masking":
+                arguments["adapter"] = store.resolve_tag(arguments["adapter"])
             recorder.writer.record_event(operation, arguments)
     for entry in state.updates if state else []:
         if entry.erased_index is not None:

@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from fedvault.client.submitting.adapter_tags import list_adapter_tags
 from tests.history.lineage import UNKNOWN
 from tests.history.payloads import PayloadStore, compute_fingerprint, compute_json_digest, encode_payload
 
@@ -57,7 +58,9 @@ class Recorder:
         """
         payload = encode_payload(tensors)
         if self.client.home.genesis.config.is_masked:
-            PayloadStore(self.writer.directory).save(payload)
+            (store := PayloadStore(self.writer.directory)).save(payload)
+            for tag in list_adapter_tags(self.client.home, bytes.fromhex(compute_fingerprint(payload))):
+                store.save_tag(tag.hex(), payload)
         arguments = {
             "round": round_number,
             "member": self.writer.client,

@@ -18,7 +18,7 @@ def test_ledger_refuses_a_members_revoked_update_of_release_0_1(tmp_path):
         auditor, client = cluster.get_client(), cluster.get_client(MEMBER)
         assert [item.member for item in auditor.get_round(2).updates if item.revoked_index] == [MEMBER]
         tensors, parent = auditor.get_update(2, MEMBER).tensors, auditor.get_model()
-        with mock.patch("fedvault.client.submitting.unchecked_submission.check_version_1_use"):
+        with mock.patch("fedvault.client.submitting.unchecked_submission.check_unlinked_use"):
             try:
                 client.submit_update(tensors, parent=parent, skip_checks=True, timeout=TIMEOUT)
             except RefusedError as error:

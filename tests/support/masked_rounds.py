@@ -75,7 +75,7 @@ def craft_valid_update(current, member, tensors=None):
         return CraftedUpdate(cluster, member, tensors)
     secret = cluster.get_client(member).home.load_secrets("decryption")[0]
     values = (flatten_tensors(item).astype(np.float32) for item in (tensors, current.parent.tensors))
-    fingerprint = bytes.fromhex(cluster.compute_adapter_fingerprint(tensors))
+    fingerprint = bytes.fromhex(cluster.compute_adapter_fingerprint(tensors, member))
     masked = mask_update(current.parameters, member, secret, *values, fingerprint)
     update = CraftedMaskedUpdate(cluster, member, current.head, masked)
     update.tensors = tensors

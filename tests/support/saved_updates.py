@@ -8,7 +8,7 @@ from tests.support.faulty_rounds import flatten_tensors
 
 def assert_update_is_saved(cluster, round_number, member, tensors, reader=None, timeout=TIMEOUT):
     """A masked statement's `adapter_fingerprint` is only the sender's claim, so the sender also unmasks."""
-    expected = cluster.compute_adapter_fingerprint(tensors)
+    expected = cluster.compute_adapter_fingerprint(tensors, member)
     assert cluster.read_adapter_fingerprint(round_number, member, reader, timeout) == expected
     if cluster.genesis.config.is_masked:
         opened = cluster.get_client(member).open_update(round_number, timeout=timeout)

@@ -109,6 +109,7 @@ class Tag(Enum):
     MASK_CONTEXT = b"fedvault/4/mask-context\0"
     PAIR_SEED = b"fedvault/4/pair-seed\0"
     SELF_SEED = b"fedvault/4/self-seed\0"
+    ADAPTER_TAG = b"fedvault/4/adapter-tag\0"
     DITHER = b"fedvault/4/dither\0"
     SEED_SALT = b"fedvault/4/seed-salt\0"
     SEED_HASH = b"fedvault/4/seed-hash\0"

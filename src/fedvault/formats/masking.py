@@ -44,7 +44,7 @@ class Masking(Struct, frozen=True):
     """A sender's claims about its masked update.
 
     `norm` is that of its delta before `clip_factor`. `seed_hashes` has one list for each group of inspectors,
-    of which there is one. Nobody can verify `adapter_fingerprint`, that of the unmasked payload.
+    of which there is one. Nobody can verify `adapter_fingerprint`, a keyed hash of the unmasked payload.
     """
 
     context: Digest

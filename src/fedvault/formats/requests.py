@@ -285,7 +285,7 @@ class FingerprintQuery(Struct, frozen=True, tag="fingerprint"):
     """A query for a member's earlier use of a fingerprint.
 
     Answer: the FingerprintEntry of the member's latest update with that fingerprint or
-    `adapter_fingerprint`, or None.
+    `adapter_fingerprint`, or None. For zeros, it is that of its first plaintext update of version 4.
     """
 
     member: Name

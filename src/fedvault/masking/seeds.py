@@ -38,6 +38,10 @@ def derive_salt(
     return _derive_secret(Tag.SEED_SALT, secret, (context, adapter_fingerprint, norm, clip_factor))
 
 
+def derive_adapter_tag(secret: bytes, fingerprint: bytes) -> bytes:
+    return _derive_secret(Tag.ADAPTER_TAG, secret, fingerprint)
+
+
 def derive_dither_key(secret: bytes, context: bytes, adapter_fingerprint: bytes) -> bytes:
     return _derive_secret(Tag.DITHER, secret, (context, adapter_fingerprint))
 

@@ -70,21 +70,6 @@ def test_decided_adapter_is_never_summed_again(scenario, open_next_round):
     scenario.commit(consortium.create_update(head, MEMBER))
 
 
-def test_plaintext_adapter_never_enters_a_masked_sum():
-    """The plaintext round ends without a model, so the rule against repeats alone would permit it."""
-    scenario = Scenario(inspector_count=3, column_count=MASKABLE_COLUMN_COUNT)
-    consortium, ledger = scenario.consortium, scenario.ledger
-    scenario.commit(consortium.create_update(ledger.head, MEMBER, fingerprint=ADAPTER))
-    scenario.commit_changes(SetPrivacy("default", "masked"))
-    scenario.commit(consortium.create_close(ledger.head))
-    scenario.commit(consortium.create_model(ledger.head))
-    consortium.rotate_due_keys(ledger)
-    scenario.assert_refused(
-        consortium.create_update(ledger.head, MEMBER, adapter_fingerprint=ADAPTER), match="was not masked"
-    )
-    scenario.commit(consortium.create_update(ledger.head, MEMBER))
-
-
 def test_masked_adapter_never_enters_a_plaintext_round():
     scenario = Scenario(inspector_count=3, column_count=MASKABLE_COLUMN_COUNT)
     consortium, ledger = scenario.consortium, scenario.ledger

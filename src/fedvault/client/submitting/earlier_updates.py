@@ -8,12 +8,12 @@ from fedvault.client.downloads.blob_reads import fetch_update
 from fedvault.client.session import Session
 from fedvault.client.task_selection import has_other_tasks
 from fedvault.errors import FedvaultError
-from fedvault.formats.config import Privacy
 from fedvault.formats.requests import ModelRoundsQuery, RoundQuery
 from fedvault.formats.round_ids import RoundId, build_round_id, split_round_id
 from fedvault.formats.round_records import UpdateRecord
 from fedvault.formats.spec import AdapterSpec
 from fedvault.formats.state import AFTER_LAST_ROUND, RoundState
+from fedvault.formats.statements import Statement
 from fedvault.ledger.heads import Head
 
 logger = logging.getLogger(__name__)
@@ -22,9 +22,7 @@ logger = logging.getLogger(__name__)
 class EarlierUpdate(NamedTuple):
     """`payload` has `spec` and `dtype`. That of a masked update has its clipped and rounded change."""
 
-    round_id: RoundId
-    adapter_fingerprint: bytes
-    privacy: Privacy
+    statement: Statement
     spec: AdapterSpec
     dtype: str
     payload: memoryview
@@ -52,20 +50,20 @@ async def _iterate_rounds(
                     yield state
 
 
-async def _read_update(session: Session, round_id: RoundId, record: UpdateRecord) -> EarlierUpdate:
+async def _read_update(session: Session, statement: Statement) -> EarlierUpdate:
     """A session reads only one task."""
     from fedvault.client.downloads.opened_updates import fetch_opened_update
 
-    (task, number), statement = split_round_id(round_id), record.signed.statement
+    task, number = split_round_id(statement.round_id)
     reader = session if task == session.ledger.task else Session(session.home, task, session.gateway)
     try:
         await reader.open_task()
-        spec, identity = reader.definition.spec, (round_id, statement.adapter_fingerprint)
+        spec = reader.definition.spec
         if statement.masking:
             opened = await fetch_opened_update(reader, number, statement.member, retries=False)
-            return EarlierUpdate(*identity, "masked", spec, "float32", opened.payload)
+            return EarlierUpdate(statement, spec, "float32", opened.payload)
         update = await fetch_update(reader, number, statement.member, retries=False)
-        return EarlierUpdate(*identity, "plaintext", spec, spec.dtype, update.payload)
+        return EarlierUpdate(statement, spec, spec.dtype, update.payload)
     finally:
         if reader is not session:
             await reader.close()
@@ -80,7 +78,7 @@ async def iterate_earlier_updates(
             record = (await session.ledger.get_record(entry.ledger_index)).record
             assert isinstance(record, UpdateRecord)
             try:
-                earlier = await _read_update(session, state.round_id, record)
+                earlier = await _read_update(session, record.signed.statement)
             except FedvaultError as error:
                 logger.warning("cannot compare the update with that of round %s: %s", state.round_id, error)
             else:

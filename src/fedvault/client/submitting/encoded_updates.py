@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fedvault.client.downloads.blob_reads import derive_own_content_keys
 from fedvault.client.queries.ledger_reads import get_round_state
 from fedvault.client.session import Session
+from fedvault.client.submitting.adapter_tags import has_adapter
 from fedvault.client.submitting.kernel_threads import BACKGROUND_THREAD_COUNT, MAX_THREAD_COUNT, MapFunction
 from fedvault.client.submitting.masked_updates import PinnedRound, create_masker, fetch_pinned_round
 from fedvault.client.submitting.signing_keys import load_decryption_secret
@@ -129,7 +130,7 @@ async def _encode_shards(
 async def encode_again(session: Session, update: NewUpdate, statement: Statement) -> EncodedUpdate | None:
     """Return the shards of `statement`, or None if it is of version 1 or the home lacks its secret."""
     ledger, masker = session.ledger, None
-    if statement.adapter_fingerprint != update.fingerprint:
+    if not has_adapter(session.home, statement, update.fingerprint):
         return None
     if statement.masking:
         head = await ledger.wait_for_head(min_round=statement.round_number)

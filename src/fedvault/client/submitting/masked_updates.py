@@ -5,7 +5,10 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from fedvault.client.session import Session
+from fedvault.client.submitting.adapter_tags import list_adapter_tags
 from fedvault.client.submitting.kernel_threads import MAX_THREAD_COUNT
 from fedvault.client.submitting.parents import read_parent_payload
 from fedvault.client.submitting.signing_keys import find_decryption_secret
@@ -80,7 +83,12 @@ async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate
     )
     arguments = parameters, member, secret, elements, parent_elements, update.fingerprint
     create = partial(UpdateMasker, *arguments, pair_words=pair_words)
-    return await session.kernel_threads.run_kernel(create, MAX_THREAD_COUNT)
+    masker = await session.kernel_threads.run_kernel(create, MAX_THREAD_COUNT)
+    # The tag is no input of the masks, so a retry has the same bytes although a new key has changed it.
+    masker.masking = replace(
+        masker.masking, adapter_fingerprint=list_adapter_tags(session.home, update.fingerprint)[0]
+    )
+    return masker
 
 
 async def prepare_pair_masks(session: Session, head: Head) -> None:

@@ -17,6 +17,7 @@ from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, TypeAlias
 
 from fedvault.client.session import Session
+from fedvault.client.submitting.adapter_tags import list_adapter_tags
 from fedvault.client.submitting.earlier_updates import iterate_earlier_updates
 from fedvault.client.submitting.masked_updates import PinnedRound
 from fedvault.client.submitting.parents import read_parent_payload, view_compared_elements
@@ -56,12 +57,21 @@ class ScaledCopyError(NearCopyError):
 _Comparison: TypeAlias = Callable[[SketchEntry, SketchEntry], Awaitable[type[NearCopyError] | None]]
 
 
+def _list_earlier_keys(session: Session, fingerprint: bytes) -> list[bytes]:
+    """Return the ledger's keys for a recorded adapter. No validator gets a masked one's fingerprint."""
+    if not PrivacyLog(session.home, "plaintext").has_other_privacy(fingerprint):
+        return [fingerprint]
+    requests = PrivacyLog(session.home, "masked").list_requests(fingerprint)
+    return [*list_adapter_tags(session.home, fingerprint), *{item.fingerprint for item in requests}]
+
+
 async def _refuse_input(session: Session, entry: SketchEntry) -> None:
     """Raise RefusedError if the update of `entry` is an input of a decision, or can still become one."""
     ledger, member = session.ledger, session.home.name
     head = await ledger.read_barrier()
-    query = FingerprintQuery(member, entry.fingerprint)
-    use: FingerprintEntry | None = await ledger.run_query(query, FingerprintEntry | None, head)
+    queries = (FingerprintQuery(member, key) for key in _list_earlier_keys(session, entry.fingerprint))
+    uses = await gather_all(ledger.run_query(query, FingerprintEntry | None, head) for query in queries)
+    use: FingerprintEntry | None = max(filter(None, uses), key=lambda item: item.is_disclosed, default=None)
     current, is_pending = head.state.current_rounds.get(split_round_id(entry.round_id)[0]), False
     if current and current.round_id == entry.round_id:
         if (certified := current.find_update(member)) is None:
@@ -291,9 +301,15 @@ class NearCopyCheck:
             if PayloadLayout(earlier.spec, earlier.dtype).matches(earlier.payload):
                 elements = view_compared_elements(earlier.spec, earlier.payload, earlier.dtype)
                 sketch = await asyncio.to_thread(self._compute_sketch, elements)
-                PrivacyLog(self._session.home, earlier.privacy).add_upload(earlier.adapter_fingerprint)
-                entry = SketchEntry(earlier.round_id, earlier.adapter_fingerprint, sketch)
-                await self._add_entry(parent_log, entry, None)
+                # The adapter's own fingerprint is unknown if it was masked.
+                round_id, fingerprint = earlier.statement.round_id, earlier.statement.fingerprint
+                masking = earlier.statement.masking
+                (log := PrivacyLog(self._session.home, "masked" if masking else "plaintext")).add_upload(
+                    fingerprint
+                )
+                if masking:
+                    log.add_request(fingerprint, MaskedRequest(round_id, masking.context, fingerprint))
+                await self._add_entry(parent_log, SketchEntry(round_id, fingerprint, sketch), None)
 
     async def _record_update(self, *, skips_checks: bool) -> None:
         from fedvault.adapters.payload import PayloadLayout

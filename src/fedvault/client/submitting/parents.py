@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from fedvault.client.downloads.blob_reads import read_model
 from fedvault.client.queries.tasks import describe_task_selection
 from fedvault.client.session import Session
+from fedvault.client.submitting.adapter_tags import list_ledger_keys
 from fedvault.client.submitting.updates import NewUpdate, convert_fingerprints
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.model_formats import get_model_format
@@ -64,7 +65,7 @@ async def find_round_of_parent(session: Session, head: Head, update: NewUpdate) 
     is_current = update.origin.names_parent_of(current)
     if is_current and (current.phase == "open" or current.find_update(session.home.name)):
         return current.number
-    for fingerprint in update.fingerprints:
+    for fingerprint in await list_ledger_keys(session, head, update.fingerprints):
         query = FingerprintQuery(session.home.name, fingerprint)
         earlier: FingerprintEntry | None = await ledger.run_query(query, FingerprintEntry | None, head)
         if earlier and earlier.task == ledger.task and earlier.parent in parents:

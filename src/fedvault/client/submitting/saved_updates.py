@@ -60,7 +60,8 @@ async def _fetch_holders(
             "lacks the certificate that earlier validators committed; submit it again"
         )
     check_stored(entry)
-    for fingerprint in {statement.fingerprint, *update.fingerprints}:
+    others = (statement.adapter_fingerprint,) if statement.masking else update.fingerprints
+    for fingerprint in {statement.fingerprint, *others}:
         use = await ledger.run_query(FingerprintQuery(member, fingerprint), FingerprintEntry | None, head)
         if use and use.is_revoked:
             raise RefusedError(

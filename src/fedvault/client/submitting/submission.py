@@ -16,6 +16,7 @@ from typing import TypeVar
 from fedvault.client.queries.ledger_reads import get_round_state
 from fedvault.client.results import Certificate
 from fedvault.client.session import Session
+from fedvault.client.submitting.adapter_tags import has_adapter
 from fedvault.client.submitting.encoded_updates import encode_update
 from fedvault.client.submitting.masked_updates import PinnedRound
 from fedvault.client.submitting.near_copies import NearCopyCheck
@@ -196,7 +197,7 @@ class Submission:
                 # The entry of a masked update has the fingerprint of its masked payload.
                 record = (await self.ledger.get_record(entry.ledger_index)).record
                 assert isinstance(record, UpdateRecord)
-                if record.signed.statement.adapter_fingerprint == self.update.fingerprint:
+                if has_adapter(self.session.home, record.signed.statement, self.update.fingerprint):
                     self.state = replace(self.state, fingerprints=(entry.fingerprint,))
         except RefusedError as error:
             if not self._is_record_sent:
@@ -218,7 +219,9 @@ class Submission:
 
     def _is_own(self, reservation: Reservation) -> bool:
         fingerprint, stored = reservation
-        return self.update.fingerprint == (stored.statement.adapter_fingerprint if stored else fingerprint)
+        if stored:
+            return has_adapter(self.session.home, stored.statement, self.update.fingerprint)
+        return self.update.fingerprint == fingerprint
 
     async def _find_pending_update(self) -> NewUpdate | None:
         """Return the update that an earlier call has begun to submit to the round, if it is another one."""

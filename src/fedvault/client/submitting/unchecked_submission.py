@@ -9,7 +9,7 @@ from fedvault.client.session import Session
 from fedvault.client.submitting.encoded_updates import encode_update
 from fedvault.client.submitting.masked_updates import PinnedRound, fetch_pinned_round
 from fedvault.client.submitting.near_copies import NearCopyCheck
-from fedvault.client.submitting.replays import check_version_1_use
+from fedvault.client.submitting.replays import check_unlinked_use
 from fedvault.client.submitting.signed_updates import SignedUpdate
 from fedvault.client.submitting.submission import Submission, find_target_round
 from fedvault.client.submitting.updates import NewUpdate
@@ -26,7 +26,7 @@ class _UncheckedSubmission(Submission):
     """A submission that signs whatever the home or its copies have signed before. It has no outbox file."""
 
     async def sign_update(self, pinned: PinnedRound | None = None) -> SignedUpdate:
-        await check_version_1_use(self.session, self.head, self.update)
+        await check_unlinked_use(self.session, self.head, self.update)
         pinned = pinned or PinnedRound.from_head(self.head)
         encoded = await encode_update(self.session, self.head, self.update, pinned)
         # These records keep a later checked submission from conflicting with this one, or repeating it.

@@ -7,9 +7,13 @@ verify the latter, so no rule applies a masked update's rows to another member.
 from msgspec.structs import replace
 
 from fedvault.errors import RefusedError
+from fedvault.formats.encoding import ZERO_DIGEST
 from fedvault.formats.state import FingerprintEntry
 from fedvault.formats.statements import Statement
 from fedvault.ledger.tables import Table, Tables, build_key
+
+# A client sends a validator the fingerprint of an adapter that it masks only if the member has this row.
+ANY_PLAINTEXT_UPDATE = ZERO_DIGEST
 
 
 def find_use(tables: Tables, member: str, fingerprint: bytes) -> FingerprintEntry | None:
@@ -37,6 +41,12 @@ def put_use(tables: Tables, statement: Statement) -> FingerprintEntry:
     for fingerprint in (statement.fingerprint, adapter_fingerprint):
         tables.put(build_key(Table.FINGERPRINT, fingerprint, member), use)
     return use
+
+
+def mark_plaintext_sender(tables: Tables, statement: Statement) -> None:
+    if find_use(tables, statement.member, ANY_PLAINTEXT_UPDATE) is None:
+        use = FingerprintEntry(statement.round_id, statement.parent, is_revoked=False)
+        tables.put(build_key(Table.FINGERPRINT, ANY_PLAINTEXT_UPDATE, statement.member), use)
 
 
 def mark_use(tables: Tables, member: str, fingerprint: bytes, **flags: bool) -> FingerprintEntry | None:

@@ -20,13 +20,12 @@ from fedvault.formats.round_records import (
     ModelRecord,
     UpdateRecord,
 )
-from fedvault.formats.state import FingerprintEntry
 from fedvault.formats.thresholds import compute_majority
 from fedvault.ledger.access import authorization
 from fedvault.ledger.proposals.task_changes import MAX_TASK_COUNT
 from fedvault.ledger.training import decisions, rounds
-from fedvault.ledger.training.adapter_uses import find_use
-from fedvault.ledger.training.masked_rows import find_masked_round, put_masking, read_maskings
+from fedvault.ledger.training.adapter_uses import mark_plaintext_sender
+from fedvault.ledger.training.masked_rows import put_masking, read_maskings
 from fedvault.ledger.transition import Transition
 from fedvault.masking.decision import MEASURED_REASONS, decide_masked_round, derive_baseline
 from fedvault.masking.rounds import MaskParameters
@@ -62,32 +61,14 @@ def _check_approvals(transition: Transition, record: MaskedUpdateRecord) -> None
         transition.check_signature([key], Tag.INSPECTION, claim, item.signature)
 
 
-def _check_never_plaintext(transition: Transition, member: str, earlier: FingerprintEntry | None) -> None:
-    """The readers of a plaintext update could subtract it from a masked sum, and so isolate the others.
-
-    No rule is needed for the reverse: an adapter stays in one task, and a masked task stays masked.
-    """
-    if earlier is None or not transition.has_history:
-        return
-    if find_masked_round(transition.tables, earlier.round_id, transition.ledger_index) is None:
-        raise RefusedError(
-            f"the adapter is a replay: {member!r} submitted it in round {earlier.round_id}, where it was "
-            f"not masked; {authorization.RETRAINING_ADVICE}",
-            "replay",
-        )
-
-
 def apply_update(transition: Transition, record: UpdateRecord) -> None:
     """`check_statement` ensures that a statement has a Masking exactly if its round is masked."""
-    statement, earlier = record.signed.statement, None
-    if statement.masking:
-        earlier = find_use(transition.tables, statement.member, statement.adapter_fingerprint)
+    statement = record.signed.statement
     rounds.apply_update(transition, record)
-    _check_never_plaintext(transition, statement.member, earlier)
     if not isinstance(record, MaskedUpdateRecord):
         if statement.masking:
             raise RefusedError(f"the masked update of {statement.member!r} lacks the inspectors' approvals")
-        return
+        return mark_plaintext_sender(transition.tables, statement)
     if statement.masking is None:
         raise InvalidInputError(f"round {statement.round_id} is not masked, so an update has no approvals")
     _get_parameters(transition).check_masking(statement.member, statement.masking)
