@@ -3,7 +3,7 @@
 import pytest
 
 from fedvault.consensus.events import EpochsOffered
-from fedvault.formats.round_records import LogLossRecord
+from fedvault.formats.round_records import RestartRecord
 from tests.simulation.recovery import lose_blocks, stop_nodes, wait_for_commit
 from tests.simulation.scenario import DropMessages, Partition, Scenario, ValidatorChange
 from tests.simulation.simulation import Simulation, use_hash_signatures
@@ -132,4 +132,4 @@ def test_recovery_ends_the_masked_round(seed, recovering_count):
     ledger = survivor.replica.ledger
     records = [record for block in survivor.store.blocks for record in block.records]
     rounds = map(ledger.begin_transition(ledger.head).find_round, range(ledger.head.state.round.number))
-    assert [type(records[item.end_index]) for item in rounds].count(LogLossRecord) == 1
+    assert [isinstance(records[item.end_index], RestartRecord) for item in rounds].count(True) == 1

@@ -150,7 +150,7 @@ def test_recovery_ends_every_masked_round_and_its_adapters(scenario):
     assert [item.round_number for item in scenario.state.masked_rounds] == [1, 1]
     scenario.commit(create_log_loss(scenario, 2))
     assert [item.round_number for item in scenario.state.masked_rounds] == [2, 2]
-    assert scenario.state.log_losses == ()
+    assert [item.is_opening for item in scenario.state.log_losses] == [True, True]
     assert get_outcome(scenario.ledger, create_update(scenario)) == "replay"
 
 
@@ -170,6 +170,30 @@ def test_no_round_after_a_recovery_has_the_context_of_another_history():
         contexts.append(scenario.state.masked_round.context)
         assert scenario.state.round.number == 3
     assert len(set(contexts)) == len(contexts)
+
+
+def create_restart(scenario, index):
+    member, consortium_id = f"member-{index:02}", scenario.consortium.consortium_id
+    key = get_key(member, "validator")
+    return create_restart_record(consortium_id, scenario.ledger.tables, member, key, create_digest("restart"))
+
+
+@pytest.mark.parametrize("position", range(5))
+def test_recovery_of_one_validator_ends_one_round_although_the_other_lost_logs_are_absent(scenario, position):
+    """Of 7 validators, 2 are absent and 4 restart with their logs."""
+    for index in range(5):
+        scenario.commit(
+            create_log_loss(scenario, index, True) if index == position else create_restart(scenario, index)
+        )
+        assert scenario.state.round.number == (2 if index >= max(position, 2) else 1)
+
+
+def test_restarts_end_no_round_with_the_rest_of_the_recovery_that_opened_it(scenario):
+    for index in range(4):
+        scenario.commit(create_log_loss(scenario, index, True))
+    for index in range(4, 7):
+        scenario.commit(create_restart(scenario, index))
+    assert scenario.state.round.number == 2
 
 
 def test_lost_logs_without_a_recovery_end_no_round(scenario):
