@@ -21,7 +21,7 @@ SIGN_TOLERANCE = 0.1
 # A sign update has such samples in at least this share of its changed rows.
 MIN_SIGN_SHARE = 0.25
 # The width of a sign update's noise, as a fraction of each change.
-SIGN_NOISE_WIDTH = 0.5
+SIGN_NOISE_WIDTH = 1.0
 
 
 def _read_samples(elements: ElementReader) -> NDArray[np.float32]:

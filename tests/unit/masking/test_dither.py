@@ -53,6 +53,18 @@ def test_sum_does_not_separate_nine_first_steps_of_adam():
     assert plain > 0.95 and dithered < 0.64
 
 
+def test_best_estimate_of_one_of_two_signs_is_off_by_over_half():
+    """The reader knows the noise's distribution. With equal weights, its error is 0.71."""
+    parent, signs = create_values(1, 0.02), np.random.default_rng(0).choice([-1, 1], (2, COUNT))
+    rows = [
+        read_dithered((parent + 1e-3 * row).astype(np.float32), parent, seed)
+        for seed, row in enumerate(signs)
+    ]
+    order = np.argsort(np.array([1213, 1571]) @ (np.array(rows, np.float64) - parent))
+    for row in signs:
+        assert np.sqrt(row[order].reshape(64, -1).var(axis=1).mean()) > 0.5
+
+
 @pytest.mark.parametrize("dtype", ["bfloat16", "float16"])
 def test_16_bit_value_moves_by_half_a_unit_at_most_and_a_frozen_one_not_at_all(dtype):
     parent, changes = create_values(0, 0.02), create_values(1, 1e-3)
