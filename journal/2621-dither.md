@@ -11,7 +11,8 @@ The sender adds uniform noise, from its own secret, so a retry has the same byte
 
 - **A 16-bit value** gets noise as wide as its rounding interval, which is the error that the rounding already had. A value to which the parent rounds gets none. So a frozen tensor stays
   exact, and large values, whose units exceed every change, add nothing to the norm.
-- **Adam's first step** gets noise of up to a quarter of each change. Its whole interval would be an error of 58%.
+- **Adam's first step** gets noise of up to half of each change. With two unknown inputs of the weights 1,213 and 1,571, the best estimate of one is then off by 60%, against 71% at equal weights.
+  Half that noise left 40%, and twice that noise would be an error of 58% in the model.
 
 The payload does not say how it was trained, and a `float32` payload can have 16-bit values. So the grid is inferred from 32 of each 1,024 values. An update without a grid is not copied.
 
@@ -25,11 +26,12 @@ MiniLM with LoRA, 4 members of 160 to 56 examples, the float64 mean of the updat
 | Training | Error of a round's change | Loss without noise | With noise |
 | --- | --- | --- | --- |
 | 8 epochs of AdamW, rounded to `bfloat16` at each round's start and end | 0.5% | 1.23623 | 1.23623 |
-| 60 single steps of a fresh AdamW | 13% | 1.77419 | 1.77428 |
+| 60 single steps of a fresh AdamW | 27% | 1.77419 | 1.77495 |
 
 All of those updates were recognized, and none of 32 ordinary ones of SGD and AdamW.
 
 ## What remains
 
+The detection takes 4 ms for 15M values. A dithered update of that size costs 0.13 core seconds more in each of the sender's three passes.
 Two signs with very different weights still separate, as two real values do in part. A model with both 16-bit dtypes gets the narrower noise of `float16` in both.
 Several steps of a sign optimizer are not recognized.
