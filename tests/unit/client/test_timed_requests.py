@@ -11,7 +11,7 @@ import pytest
 from fedvault.audit.online.ledger_files import fetch_round_end
 from fedvault.audit.online.live import LiveCluster
 from fedvault.client.queries.ledger_reads import fetch_revocations
-from fedvault.client.submitting.replays import _check_other_keys
+from fedvault.client.submitting.replays import check_other_keys
 from fedvault.formats.blobs import Blob, BlobHeader, Code, ReceiptClaim
 from fedvault.formats.repair import EmptyStartRecord
 from fedvault.remote.blob_lookup import find_certified
@@ -85,7 +85,7 @@ HEDGED_CALLS = {
     "iterate_blocks": lambda ledger: anext(ledger.iterate_blocks(1, 1)),
     "follow_ledger": lambda ledger: follow_ledger(ledger, has_waiter=True),
     "check_move": check_move,
-    "check_fingerprint": lambda ledger: _check_other_keys(
+    "check_fingerprint": lambda ledger: check_other_keys(
         Mock(ledger=ledger), ledger.head, Mock(), [bytes(32)]
     ),
     "fetch_revocations": lambda ledger: fetch_revocations(
