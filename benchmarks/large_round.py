@@ -1,20 +1,24 @@
-"""The peak memory and the CPU time of each aggregator in rounds of 4 members, for updates of several sizes.
+"""The seconds, the peak memory and the disk space of whole rounds of 4 members, for updates of several sizes.
 
-Memory is the proportional set size of an aggregator and its workers. A run needs about 60 times the update's
-size on the disk of $TMPDIR.
+The trainers use the commands, one after another. A server's memory is the proportional set size of its
+processes together, and a command's is its peak resident size. The space is the growth of the used bytes of
+the file systems, so it includes other programs' files.
 """
 
 import argparse
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from fedvault.adapters.reader import build_payload
-from fedvault.adapters.writer import save_adapter
+from benchmarks.resumption import read_peak_megabytes, write_update
+from fedvault.home.directory import INITIAL_MODEL_FILE_NAME
+from fedvault.local_cluster import control
 from fedvault.local_cluster.bench.observers import poll_in_background
 from fedvault.local_cluster.bench.usage import list_process_tree, read_cpu_seconds
 from tests.cluster.harness import run_cluster, write_small_layout
@@ -22,10 +26,7 @@ from tests.support.faulty_servers import spawn_faulty
 from tests.support.worker_counts import set_worker_count
 
 TIMEOUT = 3600
-
-
-def sum_cpu_seconds(pids):
-    return sum(read_cpu_seconds(item) for pid in pids for item in list_process_tree(pid))
+ROLES = ("aggregator", "storage", "inspector", "validator")
 
 
 def read_megabytes(pid):
@@ -34,58 +35,97 @@ def read_megabytes(pid):
     return 0.0
 
 
+def sum_cpu_seconds(pids):
+    return sum(read_cpu_seconds(item) for pid in pids for item in list_process_tree(pid))
+
+
 @contextmanager
-def report_usage(cluster, label):
-    pids = [cluster.get_pid(name) for name in cluster.list_names("aggregator")]
-    start_time, start_seconds, samples = time.monotonic(), sum_cpu_seconds(pids), []
+def report_usage(cluster, label, initial_bytes):
+    """Yield the peak megabytes by role or command. `initial_bytes` has the used space by directory."""
+
+    def list_pids(role):
+        return filter(None, map(cluster.get_pid, cluster.list_names(role)))
+
+    start_time, peaks, peak_bytes = time.monotonic(), Counter(), Counter()
+    start_seconds = {role: sum_cpu_seconds(list_pids(role)) for role in ROLES}
 
     def read_sample():
-        samples.extend(
-            (sum(map(read_megabytes, list_process_tree(pid))), read_megabytes(pid)) for pid in pids
-        )
+        for role in ROLES:
+            for pid in list_pids(role):
+                peaks[role] = max(peaks[role], sum(map(read_megabytes, list_process_tree(pid))))
+        for path, byte_count in initial_bytes.items():
+            peak_bytes[path] = max(peak_bytes[path], shutil.disk_usage(path).used - byte_count)
 
     with poll_in_background(read_sample):
-        yield
-    cpu_seconds, (total, main) = (sum_cpu_seconds(pids) - start_seconds) / len(pids), max(samples)
+        yield peaks
+    cpu_seconds = {role: sum_cpu_seconds(list_pids(role)) - start_seconds[role] for role in ROLES}
     print(
-        f"{label}: {time.monotonic() - start_time:.0f} s; an aggregator: {cpu_seconds:.1f} CPU s, "
-        f"at most {total:.0f} MB, of which {total - main:.0f} in its workers",
+        f"{label}: {time.monotonic() - start_time:.1f} s",
+        "peak MB: " + ", ".join(f"{name} {megabytes:.0f}" for name, megabytes in peaks.items()),
+        "CPU s of all servers: " + ", ".join(f"{role} {seconds:.1f}" for role, seconds in cpu_seconds.items()),
+        "GB: " + ", ".join(f"{path} {byte_count / 1e9:.1f}" for path, byte_count in peak_bytes.items()),
+        sep="\n  ",
         flush=True,
     )
 
 
-def run_round(cluster, directory, label):
-    parent = cluster.get_client().get_model(timeout=TIMEOUT)
+def run_command(cluster, member, peaks, *arguments):
+    options = "--home", cluster.get_home(member), "--timeout", TIMEOUT
+    command, start_time = [sys.executable, "-m", "fedvault", *map(str, arguments + options)], time.monotonic()
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        while process.poll() is None:
+            with suppress(IndexError, OSError):
+                peaks[arguments[0]] = max(peaks[arguments[0]], read_peak_megabytes(process.pid))
+            time.sleep(0.02)
+    if process.returncode:
+        raise subprocess.CalledProcessError(process.returncode, command)
+    print(f"  {member} {arguments[0]}: {time.monotonic() - start_time:.1f} s", flush=True)
+
+
+def download_model(cluster, directory, round_number, peaks):
+    """Each home keeps its copy, and the last member's output stays in `directory`."""
     for member in cluster.members:
-        update = build_payload(cluster.create_update(member, parent.next_round, parent), parent.spec)
-        save_adapter(directory / member, update, parent.spec)
-    options = ["--round", str(parent.next_round), "--timeout", str(TIMEOUT)]
-    with report_usage(cluster, f"{label}, round {parent.next_round}"):
-        command = [sys.executable, "-m", "fedvault", "submit", *options]
-        processes = [
-            subprocess.Popen(
-                [*command, directory / member, "--home", cluster.get_home(member)], stdout=subprocess.DEVNULL
-            )
-            for member in cluster.members
-        ]
-        assert [process.wait() for process in processes] == [0] * len(processes)
-        cluster.get_client().wait_for_model(parent.next_round, timeout=TIMEOUT)
+        shutil.rmtree(directory, ignore_errors=True)
+        options = "--round", round_number, "--wait", "--output", directory
+        run_command(cluster, member, peaks, "model", "get", *options)
 
 
-def measure_rounds(directory, megabytes, options):
-    layout, label = (
-        write_small_layout(directory, megabytes * 10**6 // 32),
-        f"{megabytes} MB, {options.privacy}",
-    )
-    settings = {"aggregation": {"privacy": options.privacy}, "storage_nodes": 4}
+def run_round(cluster, directory, round_number, peaks):
+    for index, member in enumerate(cluster.members):
+        write_update(directory / "model", directory / "update", (round_number, index))
+        run_command(cluster, member, peaks, "submit", directory / "update", "--parent", directory / "model")
+        shutil.rmtree(directory / "update")
+    download_model(cluster, directory / "model", round_number, peaks)
+
+
+def measure_rounds(directory, trainer_directory, megabytes, options):
+    initial_bytes = {path.parent: shutil.disk_usage(path).used for path in (directory, trainer_directory)}
+    layout = write_small_layout(directory, megabytes * 10**6 // 32)
+    names = [f"member-{index:02}" for index in range(4)]
+    settings = {
+        "aggregation": {"privacy": options.privacy, "aggregators": names[: options.aggregators]},
+        "storage_nodes": 4,
+        "rounds": {"deadline_seconds": TIMEOUT},
+    }
+    label = f"{megabytes} MB, {options.privacy}"
     with run_cluster(directory / "cluster", layout=layout, start=False, **settings) as cluster:
+        print(f"{label}: {cluster.genesis.config.storage.code}", flush=True)
+        for member in cluster.members:
+            home = cluster.get_home(member)
+            home.symlink_to(shutil.move(home, trainer_directory / member))
+        for name in cluster.list_names("storage")[: options.local_nodes]:
+            path = cluster.get_data_directory(name)
+            path.mkdir(0o700, exist_ok=True)
+            path.symlink_to(shutil.move(path, trainer_directory / name))
         spawn_faulty(cluster, set_worker_count, cluster.list_names("aggregator"), [options.workers])
-        with report_usage(cluster, f"{label}, model 0"):
-            cluster.start()
-            cluster.get_client().wait_for_model(0, timeout=TIMEOUT)
-        for _ in range(options.rounds):
-            with tempfile.TemporaryDirectory(dir=directory) as update_directory:
-                run_round(cluster, Path(update_directory), label)
+        with report_usage(cluster, f"{label}, model 0", initial_bytes) as peaks:
+            control.start_processes(cluster, timeout=TIMEOUT)
+            download_model(cluster, trainer_directory / "model", 0, peaks)
+        for member in cluster.members:
+            (cluster.get_home(member) / INITIAL_MODEL_FILE_NAME).unlink(missing_ok=True)
+        for number in range(1, options.rounds + 1):
+            with report_usage(cluster, f"{label}, round {number}", initial_bytes) as peaks:
+                run_round(cluster, trainer_directory, number, peaks)
 
 
 def main():
@@ -93,11 +133,17 @@ def main():
     parser.add_argument("megabytes", type=int, nargs="+")
     parser.add_argument("--privacy", choices=["masked", "plaintext"], default="masked")
     parser.add_argument("--workers", default="8", help="of each aggregator, whatever the host's cores")
+    parser.add_argument("--aggregators", type=int, default=4, help="each needs 7 times the size on its disk")
     parser.add_argument("--rounds", type=int, default=1)
+    parser.add_argument("--server-directory", help="for the servers' data; default: $TMPDIR")
+    parser.add_argument("--local-nodes", type=int, default=0, help="storage nodes that stay in $TMPDIR")
     options = parser.parse_args()
     for megabytes in options.megabytes:
-        with tempfile.TemporaryDirectory() as directory:
-            measure_rounds(Path(directory), megabytes, options)
+        with (
+            tempfile.TemporaryDirectory(dir=options.server_directory) as directory,
+            tempfile.TemporaryDirectory() as trainer_directory,
+        ):
+            measure_rounds(Path(directory), Path(trainer_directory), megabytes, options)
 
 
 if __name__ == "__main__":
