@@ -62,7 +62,8 @@ def report_usage(cluster, label, initial_bytes):
     print(
         f"{label}: {time.monotonic() - start_time:.1f} s",
         "peak MB: " + ", ".join(f"{name} {megabytes:.0f}" for name, megabytes in peaks.items()),
-        "CPU s of all servers: " + ", ".join(f"{role} {seconds:.1f}" for role, seconds in cpu_seconds.items()),
+        "CPU s of all servers: "
+        + ", ".join(f"{role} {seconds:.1f}" for role, seconds in cpu_seconds.items()),
         "GB: " + ", ".join(f"{path} {byte_count / 1e9:.1f}" for path, byte_count in peak_bytes.items()),
         sep="\n  ",
         flush=True,

@@ -12,6 +12,7 @@ from functools import cache
 from typing import NamedTuple, Protocol
 
 from fedvault.formats.config import Endpoint
+from fedvault.transfers.completion_rate import CompletionRate
 from fedvault.transfers.durations import INITIAL_SECONDS, TAIL_FRACTION, Durations, Transfer
 from fedvault.transfers.link_limit import TARGET_DELAY_SECONDS, LinkLimit, TrafficClass
 from fedvault.transfers.peer_health import PeerHealth
@@ -31,6 +32,9 @@ MIN_PEAK_PEER_COUNT, MIN_PEAK_BYTE_RATE = 3, 100_000
 MIN_BUSY_FRACTION = 0.4
 # On a faster link, a duplicate costs less time than the wait for the backlog (journal/2341).
 MAX_SLOW_BYTE_RATE = 25e6
+# Below this rate, only completions measure the link (journal/2582). Its queue holds few packets, so its
+# connections also get unequal shares, and the backlog counts this many times.
+MAX_BURSTY_BYTE_RATE, BURSTY_BACKLOG_FACTOR = 2e6, 2
 # Transfers that start later take a share of the link too.
 BACKLOG_FACTOR = 2
 # On a slow link that hides its queue, cancelled bytes still arrive, and make further transfers seem late.
@@ -155,6 +159,7 @@ class Scheduler:
         self._is_queue_hidden = is_queue_hidden
         self._link, self._slack_seconds, self._traffic_class = link, slack_seconds, traffic_class
         self.limit, self.health, self._durations = LinkLimit(), health or PeerHealth(), Durations()
+        self._completion_rate = CompletionRate()
         # The sequence number of each job, and the jobs that may need another transfer or have ended.
         self._jobs: dict[Job, int] = {}
         self._job_count = 0
@@ -224,6 +229,8 @@ class Scheduler:
         self._set_delivered_bytes(job, job.running[source], job.link_bytes)
         transfer = self._remove_transfer(job, source)
         job.completed.add(source.part)
+        if job.link_bytes:
+            self._completion_rate.record_completion(job.link_bytes, now)
         self._hedge_debt = max(0.0, self._hedge_debt - bool(job.byte_count) / COMPLETIONS_PER_HEDGE)
         if job.byte_count and not job.is_resumed(source):
             round_trip = self._link.get_round_trip(source.peer)
@@ -259,15 +266,18 @@ class Scheduler:
                 unassigned_bytes -= byte_count
                 queue.base_bytes -= byte_count
 
-    def _find_slow_link_rate(self) -> float:
+    def _find_slow_link_rate(self, now: float) -> float:
         """Return the link's rate if it is slow, hides its queue and seems full, and otherwise infinity."""
         peak_rate = self.limit.peak_byte_rate
         is_known = len(self._delivering_peers) >= MIN_PEAK_PEER_COUNT
         # On a slow link, whole updates of this scheduler pass between two records of TLS or of a gateway.
         is_full = max(self.limit.byte_rate, self.limit.sustained_rate) >= MIN_BUSY_FRACTION * peak_rate
-        if is_known and is_full and peak_rate <= MAX_SLOW_BYTE_RATE and self._is_queue_hidden():
-            return max(peak_rate, MIN_PEAK_BYTE_RATE)
-        return math.inf
+        if not (is_known and peak_rate <= MAX_SLOW_BYTE_RATE and self._is_queue_hidden()):
+            return math.inf
+        if 0 < (completion_peak := self._completion_rate.get_peak_rate(now)) <= MAX_BURSTY_BYTE_RATE:
+            peak_rate = max(min(peak_rate, completion_peak), MIN_PEAK_BYTE_RATE)
+            is_full = self._completion_rate.get_rate(now) >= MIN_BUSY_FRACTION * peak_rate
+        return max(peak_rate, MIN_PEAK_BYTE_RATE) if is_full else math.inf
 
     def _is_tail_on_idle_link(self, running: list[Transfer]) -> bool:
         """Return whether only a few transfers are left, and leave the link idle. A proxy hides the link."""
@@ -286,7 +296,9 @@ class Scheduler:
             for (job, source), transfer in queue.transfers.items()
             if not transfer.is_late
         ]
-        backlog_bytes, peak_rate = self.outstanding_bytes.total(), self._find_slow_link_rate()
+        backlog_bytes, peak_rate = self.outstanding_bytes.total(), self._find_slow_link_rate(now)
+        if peak_rate <= MAX_BURSTY_BYTE_RATE:
+            backlog_bytes = BURSTY_BACKLOG_FACTOR * sum(job.link_bytes for job, _, _ in running)
         factor = 1.0 if self._limited_class is None else BUSY_LATE_FACTOR
         is_link_idle = bool(running) and self._is_tail_on_idle_link([item[2] for item in running])
 
@@ -384,6 +396,8 @@ class Scheduler:
         job.running[source] = transfer
         job.tried.add(source)
         if job.byte_count:
+            if not self._queues:
+                self._completion_rate.start_period(now)
             if source.peer not in self._queues:
                 self._queues[source.peer] = _PeerQueue(self._link.count_body_bytes(source.peer))
             self._queues[source.peer].transfers[job, source] = transfer

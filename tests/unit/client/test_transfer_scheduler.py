@@ -137,6 +137,32 @@ def test_bursts_and_a_connection_that_waits_on_a_full_slow_link_cause_no_duplica
         assert not scheduler.poll(step / 100).started
 
 
+@pytest.mark.parametrize(("completed_count", "expected_seconds"), [(4, (2, 4.6)), (28, (7, 9))])
+def test_bursts_do_not_overstate_a_slow_link_and_a_silent_peer_is_still_replaced(
+    completed_count, expected_seconds
+):
+    """A gateway passes 250 kB/s, as four frames at once in each second. Peer 0 never gets its turn."""
+    scheduler, indexes = Scheduler(link := Link(), 0.2, is_queue_hidden=lambda: True), count()
+
+    def add_frame():
+        sources = [Source(0, create_peer(next(indexes))), Source(0, create_peer("spare"), cost=100)]
+        scheduler.add_job(Job(1, 62_500, lambda _: sources))
+
+    for _ in range(8):
+        add_frame()
+    running = scheduler.poll(0.0).started[1:]
+    for step in range(1, 2000):
+        for _ in range(4 if step % 100 == 0 and step <= 25 * completed_count else 0):
+            job, source = running.pop(0)
+            link.body_bytes[source.peer] += 62_500
+            scheduler.record_completion(job, source, step / 100)
+            add_frame()
+        running += scheduler.poll(step / 100).started
+        if any(source.cost == 100 for _, source in running):
+            break
+    assert expected_seconds[0] < step / 100 < expected_seconds[1]
+
+
 @pytest.mark.parametrize(("slow_seconds", "is_hedged"), [(5.2, False), (7.5, True)])
 def test_last_transfer_is_compared_with_a_duplicate_on_the_idle_link(slow_seconds, is_hedged):
     """The other 13 share the link for 4 s, so one alone would take 0.3 s."""
