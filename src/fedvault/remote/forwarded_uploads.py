@@ -32,6 +32,9 @@ from fedvault.transfers.scheduler import Job, Source
 FORWARDER_COUNT = 4
 # A window's reply also waits for the holders, so the other windows must fill the link meanwhile.
 WINDOWS_IN_FLIGHT, FORWARDING_SECONDS = 12, 1.0
+# Beyond one for each forwarder, the windows in flight are those of this duration. On a very slow link, more
+# would delay the sessions' echoes, and a reset could lose them.
+MAX_QUEUE_SECONDS = 2.0
 SPARE_FORWARDER_COST = WINDOWS_IN_FLIGHT + 1
 # A forwarder that has failed or was overtaken comes last for this long, which doubles each time.
 PENALTY_SECONDS = 5.0
@@ -184,9 +187,20 @@ class ForwardedUpload:
         return windows
 
     async def _forward_windows(self, windows: list[range]) -> None:
-        geometry = self._geometry
+        geometry, loop = self._geometry, asyncio.get_running_loop()
+        slots, start_time = asyncio.Semaphore(slot_count := FORWARDER_COUNT), loop.time()
+        completed_count = 0
 
         async def send_window(stripes: range) -> None:
+            nonlocal slot_count, completed_count
+            async with slots:
+                await forward_window(stripes)
+            completed_count += 1
+            if (slot_count + 1) * (loop.time() - start_time) < MAX_QUEUE_SECONDS * completed_count:
+                slot_count += 1
+                slots.release()
+
+        async def forward_window(stripes: range) -> None:
             start, end = stripes.start * geometry.chunk_bytes, stripes.stop * geometry.chunk_bytes
             body = b"".join(
                 [await self._read_range(index, start, end) for index in range(geometry.data_shards)]

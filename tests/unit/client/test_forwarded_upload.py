@@ -12,11 +12,11 @@ from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import StoreShard
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote import forwarded_uploads
 from fedvault.remote.forwarded_uploads import MAX_OPENING_COUNT, ForwardedUpload
 from fedvault.remote.transfers import Transfers
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.scheduler import UPLOAD
+from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 BLOB = Blob(BlobHeader(1, "north", PayloadShape(64, 2**23, 4), Code(2, 4)), bytes(32))
 GEOMETRY = Geometry(BLOB.header)
@@ -64,8 +64,15 @@ def run_upload(nodes, first_stripe=0):
         return bytes(end - start)
 
     request = StoreShard(SimpleNamespace(statement=SimpleNamespace(blob=BLOB)), 0, b"")
-    arguments = Transfers(nodes, UPLOAD), request, holders, replace_holder, read_range, first_stripe
-    receipts = asyncio.run(ForwardedUpload(*arguments).run([NODES[8].endpoint]))
+    arguments = (
+        Transfers(nodes, UPLOAD, read_loop_time),
+        request,
+        holders,
+        replace_holder,
+        read_range,
+        first_stripe,
+    )
+    receipts, _ = run_in_virtual_time(ForwardedUpload(*arguments).run([NODES[8].endpoint]))
     return sorted(receipt.node_id for receipt in receipts.values())
 
 
@@ -75,9 +82,27 @@ def test_stripes_start_at_the_first_stripe_and_wrap_around():
     assert nodes.first_stripes[0] == 30 and nodes.first_stripes[-1] < 30
 
 
+@pytest.mark.parametrize(("window_seconds", "expected_count"), [(0.02, 12), (0.6, 4)])
+def test_only_a_fast_link_gets_many_windows_in_flight(window_seconds, expected_count):
+    nodes, link, waiting, counts = SimulatedNodes(), asyncio.Lock(), [], []
+    call = nodes.call
+
+    async def call_through_link(endpoint, request, response_type, body=b"", **options):
+        if body:
+            waiting.append(request)
+            counts.append(len(waiting))
+            async with link:
+                await asyncio.sleep(window_seconds * len(body) / 2 / GEOMETRY.chunk_bytes)
+            waiting.remove(request)
+        return await call(endpoint, request, response_type, body, **options)
+
+    nodes.call = call_through_link
+    assert run_upload(nodes) == list(range(6))
+    assert max(counts) == expected_count
+
+
 @pytest.mark.parametrize("fault", ["dead", "silent"])
-def test_holder_that_does_not_open_the_upload_is_replaced(fault, monkeypatch):
-    monkeypatch.setattr(forwarded_uploads, "GRACE_SECONDS", 0.05)
+def test_holder_that_does_not_open_the_upload_is_replaced(fault):
     assert run_upload(SimulatedNodes({2: fault})) == [0, 1, 3, 4, 5, 6]
 
 
