@@ -1,6 +1,6 @@
 """Held-out loss of real training through a masked local cluster, beside FedAvg on the same batches.
 
-python -m benchmarks.masked_learning SCENARIO --seed 1 [--rounds 12] [--delta-bits 16]
+python -m benchmarks.masked_learning SCENARIO --seed 1 [--rounds 12] [--delta-bits 8]
 
 The weights are the members' example counts. A round is an epoch. The learning rate rises during the first
 quarter of the rounds, and then falls to 0. `plaintext_loss` is that of a plaintext task's default rule, so it
@@ -94,7 +94,7 @@ def main():
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=12)
-    parser.add_argument("--delta-bits", type=int, choices=(8, 16), default=8)
+    parser.add_argument("--delta-bits", type=int, choices=(8, 16), default=16)
     options = parser.parse_args()
     arguments = SCENARIOS[options.scenario], options.seed, options.rounds
     factor = OUTLIER_FACTOR if options.scenario == "outlier" else 1
