@@ -16,6 +16,7 @@ Every other new masked task gets 8 bits: at founding, from `--create-task`, and 
 | --- | --- | --- | --- |
 | distilgpt2, all 82M values, on the batches of `benchmarks.full_fine_tuning`, rounded without a cluster | 4.181765 | 4.181767 | 0.48% |
 | MiniLM with LoRA, 40 members, three seeds (from 2380) | | -0.002 to -0.003%; +0.011% with SGD | 0.62%; 0.97% |
+| `benchmarks.masked_learning dominant --delta-bits 8`, through a cluster that clips the first rounds | 0.9417 | 0.9395, against 0.9393 with [16 bits](2152-masked-learning.md) | |
 
 ## Times
 
