@@ -16,6 +16,7 @@ from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root, verify_table
 from tests.support.consortium import Consortium
 from tests.support.memory_store import MemoryStore
+from tests.support.pools import UnmeasuredPool
 
 FAULTY, CORRECT = "member-00", "member-01"
 RECEIPT = Receipt(0, bytes(64))
@@ -51,7 +52,9 @@ def test_upload_limit_of_one_aggregator_fails_no_request_of_another():
         replica=head,
         start_task=asyncio.create_task,
         downloads=SimpleNamespace(
-            fetch_one=lambda job, read: asyncio.sleep(0, bytes(job.byte_count)), request_poll=lambda: None
+            fetch_one=lambda job, read: asyncio.sleep(0, bytes(job.byte_count)),
+            request_poll=lambda: None,
+            pool=UnmeasuredPool(),
         ),
     )
     pulls = ModelPulls(node, Uploads(), None)

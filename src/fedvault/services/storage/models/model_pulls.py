@@ -283,6 +283,8 @@ class ModelPulls:
             pull.result.set_result(error)
         finally:
             del self._pulls[claim]
+            if not pull.result.done():
+                pull.result.set_result(UnavailableError("the pull was cancelled or had an internal error"))
 
     async def answer_request(self, peer: Identity, request: PullModelShard) -> Receipt:
         node, (claim, _) = self._node, get_claim(request)
