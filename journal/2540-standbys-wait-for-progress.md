@@ -23,7 +23,7 @@ There a takeover is 1.7 GB, or 13 s, and 33 updates counted as a short backlog.
 | --- | --- |
 | A standby waits while an active machine's count grows in each interval, for at most three. An interval is a third of the takeover's transfer time, and at least 0.5 s. | A machine that advances usually ends before a standby that starts from nothing. One that has stopped still costs 0.5 s in the main job, and 4.5 s in the large one. |
 | Counts are exact once the inputs are final | A step of two updates took a slow machine about 0.5 s |
-| The second standby waits three further intervals if three machines before it have all their own inputs | One replacement suffices for one machine |
+| The second standby waits three further intervals if three machines before it have sent measurements of any partition | One replacement suffices for one machine. A first form compared counts, but those include revoked updates, so two killed machines could seem complete. |
 | A machine lags only at a quarter of the others' count | It is then as good as down. The model shows no loss of time. |
 | A backlog is short only if its transfer takes at most 1 s | Reads during an upload ([2542](2542-reads-during-an-upload.md)) make a large burst look like spread arrivals |
 | An idle first standby starts on a longer backlog only after that backlog's transfer time | In the large consortium, 2 s of waiting for approvals could start 67 GB of reads |

@@ -79,6 +79,11 @@ class ReportBoard:
             self._tallies[slices] = Tally(partition, view.threshold, view, self._partition_reports[slices])
         return self._tallies[slices]
 
+    def find_attesters(self) -> set[str]:
+        """Return the organizations with measurements of an own partition in which none conflict."""
+        agreements = (self.get_tally(item).measurements for item in self._view.own_partitions)
+        return {name for item in agreements if not item.has_conflict for name in item.attestations}
+
     def derive_decision(self, inputs: InputTable) -> Manifest | None:
         """Return the decision for the current inputs, once every partition has agreed measurements."""
         view = self._view

@@ -429,6 +429,7 @@ class Coordinator:
             failures = self.inputs.list_unreadable(now)
         if view.is_final:
             self._create_report(failures)
+            self._standbys.attesters = self.board.find_attesters()
             if self._decision is None and (decision := self.board.derive_decision(self.inputs)):
                 self.add_decision(decision)
         if self.is_decided:

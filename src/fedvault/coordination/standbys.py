@@ -99,6 +99,8 @@ class StandbyPolicy:
         self._final_time = self._progress_time = self._idle_time = math.inf
         self._progress, self._progress_counts = (-1, False), dict[Machine, int]()
         self.is_timed_out = False
+        # The organizations that have measured the current inputs in some partition. The coordinator sets it.
+        self.attesters: Collection[str] = ()
 
     def get_count(self, machine: Machine) -> int:
         return self._counts.get(machine, 0)
@@ -179,7 +181,7 @@ class StandbyPolicy:
     ) -> bool:
         """In a masked round, a standby for which the earlier machines may suffice has a second timeout.
 
-        False counts delay a takeover by at most these two timeouts (journal/2540).
+        False reports delay a takeover by at most these two timeouts (journal/2540).
         """
         if not (self.is_timed_out and view.is_masked):
             return self.is_timed_out
@@ -190,7 +192,7 @@ class StandbyPolicy:
             predecessors = partition.committee[: partition.committee.index(view.machine)]
             gains = (self._gains[item][1] for item in predecessors[: view.threshold] if item in self._gains)
             due_time = min(self._progress_time + timeout, max([self._progress_time, *gains]) + interval)
-            complete_count = sum(self.get_count(item) >= len(view.members) for item in predecessors)
+            complete_count = sum(item.organization in self.attesters for item in predecessors)
             is_spare = len(predecessors) > view.threshold and complete_count >= view.threshold
             if timers.has_reached(due_time + is_spare * timeout):
                 self._takeovers.add(partition.slices)

@@ -8,6 +8,8 @@ from fedvault.coordination import jobs
 from fedvault.coordination.inputs import Demand, InputTable, compute_reading_limit
 from fedvault.coordination.standbys import SLACK_SECONDS, StandbyPolicy
 from fedvault.coordination.timers import Timers
+from fedvault.formats.aggregator_requests import RoundReport
+from fedvault.formats.masking import PROJECTION_BYTES
 from tests.support.coordinated_round import MEASUREMENT, Round
 
 TRAINER_COUNT = 12
@@ -127,17 +129,32 @@ def test_first_standby_does_not_read_ahead_if_a_few_large_updates_fill_its_link(
     assert standby.list_states() == ["paused", None]
 
 
-def find_takeover_times(input_seconds, get_counts):
+def measure_active_partitions(current, coordinator):
+    for update in current.updates.values():
+        coordinator.inputs.add_certified(statement := update.signed.statement)
+        for partition in coordinator.view.active_partitions:
+            coordinator.inputs.add_measurement(
+                jobs.ReadInput(statement, partition.slices, 0, False), MEASUREMENT
+            )
+            coordinator.inputs.add_projection(statement, partition.slices, bytes(PROJECTION_BYTES))
+
+
+def find_takeover_times(input_seconds, get_counts, silent_count=1):
     """Return when the machine starts to read as the first and as the second standby, in a final round.
 
     It lacks all 12 inputs. `get_counts(now)` has those of the two machines that both partitions share.
+    `silent_count` of those send no measurements.
     """
     standby = Standby(TRAINER_COUNT, measured_counts=(TRAINER_COUNT, 0))
     standby.set_input_seconds(input_seconds)
     first, second = (item.committee[:3] for item in standby.view.ranked_partitions[3:])
+    shared = [item for item in first if item in second]
+    standby.policy.attesters = {
+        item.organization for item in standby.view.neighbors - set(shared[:silent_count])
+    }
     times, reading_times = [step / 2 for step in range(60)], ([], [])
     for now in times:
-        for machine, count in zip([item for item in first if item in second], get_counts(now), strict=True):
+        for machine, count in zip(shared, get_counts(now), strict=True):
             standby.policy.add_count(machine, count)
         for state, entries in zip(standby.list_states(now), reading_times, strict=True):
             entries.extend([now] if state == "reading" else [])
@@ -157,13 +174,37 @@ def test_takeover_waits_for_an_active_machine_that_advances_but_not_longer_than_
     assert times[0] == expected_seconds
 
 
-@pytest.mark.parametrize(
-    ("counts", "expected_times"),
-    [((11, 11), (4, 4)), ((11, 12), (4, 16)), ((12, 12), (4, 16))],
-    ids=["two_missing", "one_missing", "false_counts"],
-)
-def test_second_standby_has_a_second_timeout_if_the_first_may_suffice(counts, expected_times):
-    assert find_takeover_times(1, lambda now: counts) == expected_times
+@pytest.mark.parametrize(("silent_count", "expected_times"), [(2, (4, 4)), (1, (4, 16)), (0, (4, 16))])
+def test_second_standby_has_a_second_timeout_if_the_first_may_suffice(silent_count, expected_times):
+    """A count includes revoked updates, so it cannot show that a machine has finished."""
+    assert find_takeover_times(1, lambda now: (12, 12), silent_count) == expected_times
+
+
+@pytest.mark.parametrize(("down_count", "expected_seconds"), [(1, 2.0), (2, 0.5)])
+def test_coordinator_starts_the_second_standby_early_only_for_two_silent_machines(
+    down_count, expected_seconds
+):
+    """The silent machines have reported a complete count. No standby finishes a read."""
+    current = Round(TRAINER_COUNT, slice_count=5, privacy="masked")
+    machine = current.committee[4]
+    coordinator, view = current.coordinators[machine], current.coordinators[machine].view
+    for sender in current.committee[:down_count]:
+        coordinator.add_report(sender, RoundReport(view.round.round_id, 0, (), measured_count=TRAINER_COUNT))
+    for sender in current.committee[down_count:4]:
+        other = current.coordinators[sender]
+        measure_active_partitions(current, other)
+        for receiver, report in other.poll(0).reports:
+            if receiver == machine:
+                coordinator.add_report(sender, report)
+    measure_active_partitions(current, coordinator)
+    assert machine == view.partitions[0].committee[4]
+    start_time = next(
+        now
+        for now in (step / 4 for step in range(20))
+        for job in coordinator.poll(now).jobs
+        if isinstance(job, jobs.ReadInput) and job.slices == view.partitions[0].slices
+    )
+    assert start_time == expected_seconds
 
 
 @pytest.mark.parametrize(
