@@ -79,6 +79,8 @@ class Task:
         assert len(updates) == round_count
         for number, update in enumerate(updates, 1):
             model = self.client.get_model(number)
+            if model.manifest.privacy == "masked":
+                update = self._average_dithered_inputs(number, update)
             for name, values in update.items():
                 # A statistic's scale multiplies its rounding error.
                 tolerance = 1e-2 if ".running_" in name else 1e-4
@@ -86,6 +88,19 @@ class Task:
                     model.checkpoint_tensors[name], values, 1e-4, tolerance, err_msg=name
                 )
         return model
+
+    def _average_dithered_inputs(self, number, update):
+        """An input differs from `update` by up to half of its change, or half a unit of 16 bits."""
+        parent = self.client.get_model(number - 1).checkpoint_tensors
+        clients = (self.cluster.get_client(member, self.name) for member in self.cluster.members)
+        inputs = [client.open_update(number).tensors for client in clients]
+        for name, values in update.items():
+            values = values.astype(np.float32)
+            is_16_bit = not (values.view(np.uint32) % 2**13).any()
+            noise = np.maximum(np.abs(values - parent[name]) / 2, is_16_bit * 2**-8 * np.abs(values))
+            tolerance = 1e-4 * np.abs(values) + (1e-2 if ".running_" in name else 1e-4 + noise)
+            assert all(np.all(np.abs(tensors[name] - values) <= tolerance) for tensors in inputs), name
+        return {name: np.mean([tensors[name] for tensors in inputs], 0) for name in update}
 
 
 def run_trainer(model, directory, dataset=None, **options):
@@ -283,7 +298,8 @@ def test_flower_trains_a_model_with_renamed_tensors(cluster, tmp_path, monkeypat
     else:
         safetensors.torch.save_model(model, path := tmp_path / "model-0.safetensors")
     train = partial(run_flower, StateDictClient(model, IMAGES))
-    Task(cluster, path).run_rounds(train, monkeypatch).load_into(loaded)
+    # A masked sender would dither the single step of Adam.
+    Task(cluster, path, "plaintext").run_rounds(train, monkeypatch).load_into(loaded)
     torch.testing.assert_close(loaded.state_dict(), model.state_dict(), rtol=1e-4, atol=1e-4)
     assert "load_state_dict would skip" not in caplog.text
 

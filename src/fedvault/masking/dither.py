@@ -3,6 +3,7 @@
 A sum has more bits than a few changes on such a grid, so different weights would keep them apart in it.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -62,6 +63,7 @@ class _DitheredElements:
     update: ElementReader
     parent: ElementReader
     key: bytes
+    statistics: Sequence[range]
     missing_bits: int
     sign_step: float
 
@@ -80,24 +82,30 @@ class _DitheredElements:
 
     def __getitem__(self, elements: slice, /) -> NDArray[np.float32]:
         values, parent = self.update[elements].astype(np.float32), self.parent[elements]
-        stream = blake3(key=self.key).digest(2 * len(values), seek=2 * elements.indices(len(self))[0])
+        start = elements.indices(len(self))[0]
+        stream = blake3(key=self.key).digest(2 * len(values), seek=2 * start)
         noise = np.frombuffer(stream, "<i2") * np.float32(2.0**-16)
         with np.errstate(all="ignore"):
             widths = self._compute_units(values, parent) if self.missing_bits else np.zeros_like(values)
             if self.sign_step:
                 magnitudes = np.abs(values - parent)
                 magnitudes *= magnitudes <= (1 + SIGN_TOLERANCE) * self.sign_step
+                for item in self.statistics:
+                    magnitudes[max(item.start - start, 0) : max(item.stop - start, 0)] = 0
                 np.maximum(widths, magnitudes * np.float32(SIGN_NOISE_WIDTH), out=widths)
             values += np.multiply(noise, widths, noise)
         return values
 
 
-def dither_update(update: ElementReader, parent: ElementReader, key: bytes) -> ElementReader:
+def dither_update(
+    update: ElementReader, parent: ElementReader, key: bytes, statistics: Sequence[range] = ()
+) -> ElementReader:
     """Return `update`, with uniform noise in each changed value if those are on a grid. `key` is secret.
 
     The noise of a 16-bit value is as wide as its rounding interval, also if the payload has it as a float32.
+    `statistics` are the indexes of running statistics, which no optimizer changes.
     """
     samples = _read_samples(update)
     with np.errstate(all="ignore"):
         grid = _count_missing_bits(samples), _find_sign_step(samples - _read_samples(parent))
-    return _DitheredElements(update, parent, key, *grid) if any(grid) else update
+    return _DitheredElements(update, parent, key, statistics, *grid) if any(grid) else update

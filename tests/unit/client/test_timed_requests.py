@@ -11,9 +11,10 @@ import pytest
 from fedvault.audit.online.ledger_files import fetch_round_end
 from fedvault.audit.online.live import LiveCluster
 from fedvault.client.queries.ledger_reads import fetch_revocations
-from fedvault.client.submitting.replays import check_other_keys
+from fedvault.client.submitting.replays import has_certificate
 from fedvault.formats.blobs import Blob, BlobHeader, Code, ReceiptClaim
 from fedvault.formats.repair import EmptyStartRecord
+from fedvault.formats.requests import FingerprintQuery
 from fedvault.remote.blob_lookup import find_certified
 from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.validators import ValidatorPool
@@ -85,8 +86,8 @@ HEDGED_CALLS = {
     "iterate_blocks": lambda ledger: anext(ledger.iterate_blocks(1, 1)),
     "follow_ledger": lambda ledger: follow_ledger(ledger, has_waiter=True),
     "check_move": check_move,
-    "check_fingerprint": lambda ledger: check_other_keys(
-        Mock(ledger=ledger), ledger.head, Mock(), [bytes(32)]
+    "check_fingerprint": lambda ledger: has_certificate(
+        ledger, ledger.head, FingerprintQuery("member-00", bytes(32))
     ),
     "fetch_revocations": lambda ledger: fetch_revocations(
         ledger, SimpleNamespace(last_revocation=SimpleNamespace(ledger_index=0)), 0

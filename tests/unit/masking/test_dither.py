@@ -86,6 +86,13 @@ def test_float32_training_has_no_noise(dtype):
         assert np.array_equal(read_dithered(parent + changes, parent), parent + changes)
 
 
+def test_running_statistics_beside_a_sign_update_have_no_noise():
+    parent = create_values(0, 0.02)
+    update = parent + np.sign(create_values(1, 1)) * np.float32(1e-3)
+    values = dither_update(update, parent, bytes(32), [range(0, 50), range(90, 200)])[100:300]
+    assert np.array_equal(values[:100], update[100:200]) and np.mean(values[100:] != update[200:300]) > 0.9
+
+
 def test_noise_depends_only_on_the_key_and_the_index():
     parent = create_values(0, 0.02)
     update = round_values(parent + create_values(1, 1e-3), "bfloat16")

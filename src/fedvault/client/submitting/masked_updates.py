@@ -16,6 +16,7 @@ from fedvault.client.submitting.updates import NewUpdate
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Config
 from fedvault.formats.masking import MaskedRound
+from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.requests import MaskedRoundQuery
 from fedvault.formats.state import RoundState
 from fedvault.ledger.heads import Head
@@ -77,9 +78,12 @@ async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate
     masks = session.take_pair_masks()
     pair_words = masks.get_ready_words() if masks and masks.context == parameters.context else None
     parent_elements = PayloadElements(session.model_layout, parent)
+    model_format = get_model_format(session.definition.spec)
+    names = {*model_format.scale_exponents, *model_format.nonnegative}
+    statistics = [range(start, end) for name, _, start, end in layout.ranges if name in names]
     key = derive_dither_key(secret, parameters.context, update.fingerprint)
     elements = await asyncio.to_thread(
-        dither_update, PayloadElements(layout, update.payload), parent_elements, key
+        dither_update, PayloadElements(layout, update.payload), parent_elements, key, statistics
     )
     arguments = parameters, member, secret, elements, parent_elements, update.fingerprint
     create = partial(UpdateMasker, *arguments, pair_words=pair_words)

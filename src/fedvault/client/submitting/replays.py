@@ -22,7 +22,7 @@ from fedvault.remote.ledger_client import HEDGE_SECONDS, Head, LedgerClient
 from fedvault.runtime.tasks import gather_all
 
 
-async def _has_certificate(ledger: LedgerClient, head: Head, query: FingerprintQuery) -> bool:
+async def has_certificate(ledger: LedgerClient, head: Head, query: FingerprintQuery) -> bool:
     """Return one validator's answer."""
 
     async def ask_validator(endpoint: Endpoint, _: int) -> list[Any]:
@@ -72,7 +72,7 @@ async def _check_replay(session: Session, head: Head, update: NewUpdate, key: by
         )
 
 
-async def check_other_keys(session: Session, head: Head, update: NewUpdate, keys: list[bytes]) -> bool:
+async def _check_other_keys(session: Session, head: Head, update: NewUpdate, keys: list[bytes]) -> bool:
     """The ledger connects neither a fingerprint of version 1 (journal/412) nor a tag with another key."""
     queries = (FingerprintQuery(session.home.name, key) for key in keys)
     uses = await gather_all(
@@ -89,8 +89,8 @@ async def check_earlier_use(session: Session, head: Head, update: NewUpdate) -> 
         await _check_other_dtypes(session, head, update)
     own_key, *other_keys = await list_ledger_keys(session, head, update.fingerprints)
     # If one validator hides a replay, the ledger still refuses it.
-    own_check = _has_certificate(session.ledger, head, FingerprintQuery(session.home.name, own_key))
-    is_known, is_linked = await gather_all([own_check, check_other_keys(session, head, update, other_keys)])
+    own_check = has_certificate(session.ledger, head, FingerprintQuery(session.home.name, own_key))
+    is_known, is_linked = await gather_all([own_check, _check_other_keys(session, head, update, other_keys)])
     if is_known:
         await _check_replay(session, head, update, own_key)
     return is_known or is_linked
@@ -98,6 +98,6 @@ async def check_earlier_use(session: Session, head: Head, update: NewUpdate) -> 
 
 async def check_unlinked_use(session: Session, head: Head, update: NewUpdate) -> None:
     """The part of `check_earlier_use` that the ledger cannot repeat."""
-    await check_other_keys(
+    await _check_other_keys(
         session, head, update, (await list_ledger_keys(session, head, update.fingerprints))[1:]
     )
