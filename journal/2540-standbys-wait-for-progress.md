@@ -24,7 +24,7 @@ There a takeover is 1.7 GB, or 13 s, and 33 updates counted as a short backlog.
 | A standby waits while an active machine's count grows in each interval, for at most three. An interval is a third of the takeover's transfer time, and at least 0.5 s. | A machine that advances usually ends before a standby that starts from nothing. One that has stopped still costs 0.5 s in the main job, and 4.5 s in the large one. |
 | Counts are exact once the inputs are final | A step of two updates took a slow machine about 0.5 s |
 | The second standby waits three further intervals if three machines before it have sent measurements of any partition | One replacement suffices for one machine. A first form compared counts, but those include revoked updates, so two killed machines could seem complete. |
-| A machine lags only at a quarter of the others' count | It is then as good as down. The model shows no loss of time. |
+| If a whole takeover lasts at most 1 s, a machine lags only at a quarter of the others' count | It is then as good as down. The model shows no loss of time. |
 | A backlog is short only if its transfer takes at most 1 s | Reads during an upload ([2542](2542-reads-during-an-upload.md)) make a large burst look like spread arrivals |
 | An idle first standby starts on a longer backlog only after that backlog's transfer time | In the large consortium, 2 s of waiting for approvals could start 67 GB of reads |
 
@@ -53,3 +53,17 @@ and the second also has [2542](2542-reads-during-an-upload.md).
 | Now | 2,416 | 2,937 | 26 | 35 | 0.7 | 38.9 |
 
 **These runs show no gain in time.** Their 3 cores were saturated, so earlier reads only delayed the uploads. In the warm-up rounds, the decision followed after 3.0 s before, and after 4.1 s now.
+
+## Separate machines, and a wrong rule
+
+The large consortium then ran with a first form of these rules, [2541](2541-more-reads-at-once.md), [2542](2542-reads-during-an-upload.md) and other parts' changes. Aggregators received **210 GB instead of 317**, and nodes sent 339 instead of 456.
+In its second round, all but two aggregators had read their own slices within 2 s of the last certificate. On jumbo hosts the main job's bursts still received 8.9 GB.
+
+But the decision came 32 and 20 s after the last certificate, because the factor of 4 then applied to long takeovers too. **That was wrong.** Three hosts read at about half speed.
+
+| Round | What happened | Rule since |
+| --- | --- | --- |
+| 1 | They were over a quarter of the updates behind for 20 s or more. Their standbys had room, but started 13 s after the close, and needed 17 s. | With long takeovers, a lag of a quarter suffices again |
+| 2 | One host was replaced at the factor of 4. Two of its standbys finished by the close. The third was another slow host, and finished 20 s later. | If a replacement has been an eighth behind, the next standby reads too |
+
+These two rules follow from the logs' counts, and have not run at that size. I expect 20 GB more, and a tail of about 10 s from machines with a smaller lag.

@@ -23,8 +23,8 @@ class Round:
     `committee` has the 5 aggregators, active ones first.
     """
 
-    def __init__(self, member_count=5, missing_count=0, **options):
-        self.consortium = consortium = Consortium(member_count, aggregator_count=5, **options)
+    def __init__(self, member_count=5, missing_count=0, aggregator_count=5, **options):
+        self.consortium = consortium = Consortium(member_count, aggregator_count=aggregator_count, **options)
         self.ledger = ledger = consortium.create_ledger()
         self.updates = {
             member: consortium.create_update(ledger.head, member)

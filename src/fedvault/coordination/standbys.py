@@ -40,14 +40,18 @@ TAIL_FRACTION = 1 / 8
 # A masked round has no slow machines. One lags if its count is behind that of the threshold by this fraction
 # of the trainers, and has not caught up after SLACK_SECONDS. It is last in its committees, but keeps reading.
 MIN_LAG_FRACTION = 1 / 4
-# That count must also be this multiple of its own. Otherwise it finishes about as early as its standbys.
+# If a whole takeover lasts at most MAX_BACKLOG_SECONDS, it can wait for the close. The threshold's count must
+# then also be this multiple of the machine's.
 MIN_LAG_FACTOR = 4
+
+
+def _compute_transfer_seconds(view: RoundView, slice_count: int) -> float:
+    return slice_count * view.slice_bytes * 8 / 10**6 / view.config.link_rates[view.machine.organization]
 
 
 def compute_takeover_seconds(view: RoundView, inputs: InputTable, partition: Partition) -> float:
     """Return the time in which this machine's idle link carries the inputs that the partition lacks."""
-    byte_count = inputs.count_unread(partition.slices) * len(partition.slices) * view.slice_bytes
-    return byte_count * 8 / 10**6 / view.config.link_rates[view.machine.organization]
+    return _compute_transfer_seconds(view, inputs.count_unread(partition.slices) * len(partition.slices))
 
 
 def is_catching_up(view: RoundView, inputs: InputTable, partition: Partition) -> bool:
@@ -92,6 +96,8 @@ class StandbyPolicy:
         self._start_times: dict[range, float] = {}
         # Since when each machine has lagged.
         self._lag_times: dict[Machine, float] = {}
+        # The machines that have had half of that lag in a round with long takeovers.
+        self._loaded_machines: set[Machine] = set()
         # Each machine's highest count, and when this one has first seen it.
         self._gains: dict[Machine, tuple[int, float]] = {}
         # The partitions whose takeover has begun since the timeout.
@@ -138,10 +144,14 @@ class StandbyPolicy:
         step, counts = self._get_step(view), {item: self.get_count(item) for item in view.active_neighbors}
         min_lag = max(MIN_LAG_FRACTION * len(view.round_config.trainers), 2 * step + 1)
         reference = _compute_reference(view, counts, view.machine)
+        slice_count = len(view.round_config.trainers) * max(len(item.slices) for item in view.own_partitions)
+        is_long = _compute_transfer_seconds(view, slice_count) > MAX_BACKLOG_SECONDS
         for machine, count in counts.items():
+            if is_long and reference - count >= min_lag / 2:
+                self._loaded_machines.add(machine)
             if count > self._gains.setdefault(machine, (count, -math.inf))[0]:
                 self._gains[machine] = count, now
-            if (lag := reference - count) >= min_lag and reference >= MIN_LAG_FACTOR * count:
+            if (lag := reference - count) >= min_lag and (is_long or reference >= MIN_LAG_FACTOR * count):
                 self._lag_times.setdefault(machine, now)
             elif lag <= step:
                 self._lag_times.pop(machine, None)
@@ -244,6 +254,10 @@ class StandbyPolicy:
             # A standby replaces this machine, but nothing replaces its member's upload.
             is_uploading = not view.is_final and inputs.is_announced(view.machine.organization)
             return None if is_uploading else Demand(partition.slices, None)
+        # A replacement that is itself behind would finish last, so the next standby reads beside it.
+        replacements = set(order[: view.threshold]).difference(partition.committee[: view.threshold])
+        if rank == 0 and not replacements.isdisjoint(self._loaded_machines):
+            rank = -1
         # A standby that replaces a machine precedes all others.
         rank = max(rank + 1, 0)
         if rank <= 1 and is_catching_up(view, inputs, partition) and is_in_tail(view, inputs):

@@ -18,9 +18,15 @@ TRAINER_COUNT = 12
 class Standby:
     """The inputs and the policy of a machine with three active partitions and two standby ones."""
 
-    def __init__(self, certified_count, announced_count=0, measured_counts=(0, 0)):
+    def __init__(self, certified_count, announced_count=0, measured_counts=(0, 0), aggregator_count=5):
         """`measured_counts` is (active, standby)."""
-        current = Round(TRAINER_COUNT, TRAINER_COUNT - certified_count, slice_count=5, privacy="masked")
+        current = Round(
+            TRAINER_COUNT,
+            TRAINER_COUNT - certified_count,
+            aggregator_count,
+            slice_count=aggregator_count,
+            privacy="masked",
+        )
         self.view, self.policy = current.coordinators[current.committee[0]].view, StandbyPolicy()
         self.inputs, statements = InputTable(1), [item.signed.statement for item in current.updates.values()]
         self.inputs.set_members(self.view.members, True)
@@ -105,6 +111,30 @@ def test_standby_replaces_a_machine_that_lags_in_a_burst(counts, expected_ranks)
 
 
 @pytest.mark.parametrize(
+    ("active_count", "standby_counts", "expected_ranks"),
+    [(5, (8,), [0, 1]), (6, (8,), [1, None]), (5, (6,), [0, 0]), (5, (6, 8), [0, 0]), (8, (6,), [1, None])],
+    ids=["lagging", "short_lag", "slow_replacement", "once_slow_replacement", "nothing_to_replace"],
+)
+def test_long_takeover_starts_at_a_small_lag_and_beside_a_slow_replacement(
+    active_count, standby_counts, expected_ranks
+):
+    """`standby_counts` are those of the machine that precedes this one as a standby."""
+    standby = Standby(8, announced_count=4, measured_counts=(8, 0), aggregator_count=8)
+    standby.set_input_seconds(1)
+    view, policy, (first, second) = standby.view, standby.policy, standby.view.ranked_partitions[3:]
+    lagging = next(item for item in first.committee[:3] if item in second.committee[:3])
+    policy.add_count(lagging, active_count)
+    for count in standby_counts:
+        policy.add_count(second.committee[3], count)
+        policy.observe_progress(view, standby.inputs, view.own_partitions, Timers(0))
+    demands = (
+        policy.create_demand(view, standby.inputs, item, False, Timers(SLACK_SECONDS))
+        for item in (first, second)
+    )
+    assert [item and item.standby_rank for item in demands] == expected_ranks
+
+
+@pytest.mark.parametrize(
     ("announced_count", "own_count", "is_stopped"), [(4, 2, True), (4, 3, False), (0, 2, False)]
 )
 def test_lagging_machine_reads_nothing_while_its_member_uploads(announced_count, own_count, is_stopped):
@@ -170,7 +200,7 @@ def find_takeover_times(input_seconds, get_counts, silent_count=1):
 def test_takeover_waits_for_an_active_machine_that_advances_but_not_longer_than_it_takes(
     input_seconds, gain_interval, expected_seconds
 ):
-    times = find_takeover_times(input_seconds, lambda now: (min(4 + int(now / gain_interval), 11), 12))
+    times = find_takeover_times(input_seconds, lambda now: (12 + int(now / gain_interval), 12))
     assert times[0] == expected_seconds
 
 
