@@ -101,11 +101,13 @@ def test_100_rounds_fit_capacities_for_10_and_survive_the_loss_of_4_nodes_with_t
     cluster.wipe(*lost)
     minio.delete_bucket(lost_bucket)
     set_node_states(cluster, lost, "lost")
+    # The repair is five times the size of the remaining disks, and must leave room for a round.
+    wait_until(lambda: get_gauge(cluster, kept[0], "repaired_shards_total"))
+    assert cluster.run_round().round_number == 101
     wait_for_full_redundancy(cluster)
     wait_until_archived(cluster, *kept)
-    assert len(minio.list_versions(kept_bucket)) == len(versions)
+    assert len(minio.list_versions(kept_bucket)) == 101 * 5 * 6
     assert replay_round(cluster, 1) and read_fingerprints(cluster, [1, 50, 99]) == fingerprints
-    assert cluster.run_round().round_number == 101
 
 
 def test_shard_stays_until_its_age_or_until_the_disk_is_half_full(create_cluster, minio):
@@ -246,7 +248,7 @@ def test_serve_all_archives_with_the_given_credentials_alone_and_shows_them_nowh
     for name in own_names:
         shutil.copytree(cluster.get_data_directory(name), tmp_path / "data" / name.removeprefix("member-00-"))
     command = [sys.executable, "-m", "fedvault", "serve", "all", f"--home={cluster.get_home('member-00')}"]
-    command += [f"--data-directory={tmp_path / 'data'}", "--log-level=debug", "--archive-after=1ms"]
+    command += [f"--data-directory={tmp_path / 'data'}", "--log-level=debug", "--archive-after=0s"]
     with run_proxy(minio) as decoy, open(tmp_path / "log", "wb") as log:
         variables = {
             "FEDVAULT_ARCHIVE": f"s3://{bucket}",

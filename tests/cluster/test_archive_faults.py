@@ -202,6 +202,35 @@ def test_deleted_bucket_is_named_and_filled_again_once_it_exists(create_cluster,
     wait_until(lambda: minio.list_keys(bucket) == keys)
 
 
+def test_long_outage_loses_no_node_and_moves_no_shard_of_an_unreadable_blob(create_cluster, minio):
+    cluster, bucket = create_cluster(storage={"lost_after_seconds": 8}, start=False), minio.create_bucket()
+    names = cluster.list_names("storage")
+
+    def locate_round():
+        return [locate_shards(cluster, 1, member) for member in ("", *cluster.members)]
+
+    with run_proxy(minio) as proxy:
+        cluster.start(
+            environment=create_archive_environment(minio.create_settings(bucket, 0, proxy.endpoint))
+        )
+        cluster.run_round()
+        cluster.run_round()
+        wait_until_archived(cluster, *names)
+        holders, fingerprints = locate_round(), read_fingerprints(cluster, [1])
+        proxy.alter_reply = lambda *_: (503, [], b"")
+        wait_until(lambda: all(list_faults(cluster, name) for name in names))
+        # A node sends at most four requests a second, so this takes twice `lost_after_seconds`.
+        request_count = len(proxy.requests) + 64 * len(names)
+        wait_until(lambda: len(proxy.requests) > request_count)
+        assert sum(get_gauge(cluster, name, "failed_probes_total") for name in names) > len(names)
+        assert cluster.run_round().round_number == 3
+        assert {node.state for node in get_storage_status(cluster).nodes} == {"active"}
+        assert locate_round() == holders and DAMAGE_MESSAGE not in "".join(map(cluster.read_log, names))
+        proxy.clear_faults()
+        wait_until(lambda: not any(list_faults(cluster, name) for name in names))
+        assert read_fingerprints(cluster, [1]) == fingerprints
+
+
 def interrupt_every_step(cluster, minio, crash_node):
     bucket = minio.create_bucket()
     settings, names = minio.create_settings(bucket), set()

@@ -1,10 +1,13 @@
 """A real MinIO server on loopback, and a proxy that gives it faults."""
 
+import datetime
 import http.client
+import ipaddress
 import json
 import os
 import secrets
 import shutil
+import ssl
 import subprocess
 import sys
 import threading
@@ -17,6 +20,9 @@ from botocore.awsrequest import AWSRequest
 from botocore.config import Config
 from botocore.credentials import Credentials
 from botocore.session import Session
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from fedvault.local_cluster.ports import reserve_ports
 from fedvault.services.archive_settings import ArchiveSettings
@@ -35,19 +41,38 @@ def write_credentials(path, access_key=ACCESS_KEY, secret_key=SECRET_KEY):
     return path
 
 
+def _write_certificate(directory):
+    """Write a self-signed certificate for HOST and its key, and return the certificate's path."""
+    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.datetime.now(datetime.UTC)
+    name, validity = x509.Name.from_rfc4514_string("CN=minio"), datetime.timedelta(days=1)
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - validity, now + validity)
+    addresses = x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address(HOST))])
+    certificate = builder.add_extension(addresses, False).sign(key, hashes.SHA256())
+    directory.mkdir(parents=True)
+    pem, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
+    (directory / "private.key").write_bytes(key.private_bytes(pem, key_format, serialization.NoEncryption()))
+    (directory / "public.crt").write_bytes(certificate.public_bytes(pem))
+    return str(directory / "public.crt")
+
+
 class Minio:
-    def __init__(self, directory, port):
-        self.directory, self.port, self.endpoint = directory, port, f"http://{HOST}:{port}"
+    def __init__(self, directory, port, uses_tls):
+        self.directory, self.port = directory, port
+        self.endpoint = f"{'https' if uses_tls else 'http'}://{HOST}:{port}"
+        self.certificate_path = _write_certificate(directory / ".minio" / "certs") if uses_tls else None
         self.credentials_path = write_credentials(directory / "credentials")
-        self.client = Session().create_client(
-            "s3",
+        self.client, self._process = self.create_client("s3"), None
+
+    def create_client(self, service):
+        return Session().create_client(
+            service,
             REGION,
+            verify=self.certificate_path,
             endpoint_url=self.endpoint,
             aws_access_key_id=ACCESS_KEY,
             aws_secret_access_key=SECRET_KEY,
             config=Config(proxies={}, defaults_mode="legacy"),
         )
-        self._process = None
 
     def _is_ready(self):
         assert self._process.poll() is None, (self.directory / "log").read_text()
@@ -77,7 +102,11 @@ class Minio:
         self._process.wait()
 
     def send_request(self, method, path, body=b"", headers=()):
-        with closing(http.client.HTTPConnection(HOST, self.port, timeout=TIMEOUT)) as connection:
+        connection = http.client.HTTPConnection(HOST, self.port, timeout=TIMEOUT)
+        if self.certificate_path:
+            context = ssl.create_default_context(cafile=self.certificate_path)
+            connection = http.client.HTTPSConnection(HOST, self.port, timeout=TIMEOUT, context=context)
+        with closing(connection):
             connection.request(method, path, body, dict(headers))
             reply = connection.getresponse()
             return reply.status, reply.getheaders(), reply.read()
@@ -123,9 +152,9 @@ class Minio:
 
 
 @contextmanager
-def run_minio(directory):
+def run_minio(directory, *, uses_tls=False):
     with reserve_ports(1) as port:
-        minio = Minio(directory, port)
+        minio = Minio(directory, port, uses_tls)
         try:
             minio.start()
             yield minio

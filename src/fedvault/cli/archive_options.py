@@ -1,6 +1,7 @@
 """The `--archive` options of `serve` and `cluster start`."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import wraps
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -8,18 +9,18 @@ from typing import TYPE_CHECKING, Any
 import click
 from click.core import ParameterSource
 
-from fedvault.cli.options import Quantity
+from fedvault.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from fedvault.services.archive_settings import ArchiveSettings
 
+MAX_AFTER_SECONDS = 10**10
 # By option, in the order of the fields of ArchiveSettings.
 _OPTIONS: dict[str, dict[str, Any]] = {
     "archive": {"metavar": "s3://BUCKET/PREFIX", "help": "Storage nodes move old shards to this bucket."},
     "archive-endpoint": {"metavar": "URL", "help": "The bucket's server. Required with --archive."},
     "archive-region": {"metavar": "REGION", "default": "us-east-1", "help": "The bucket's region."},
     "archive-after": {
-        "type": Quantity("seconds"),
         "metavar": "DURATION",
         "default": "30d",
         "help": "The age at which a shard moves, or sooner once the disk is half full.",
@@ -29,6 +30,16 @@ _OPTIONS: dict[str, dict[str, Any]] = {
         "help": "A file that sets AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Default: those variables.",
     },
 }
+
+
+def _parse_duration(text: str) -> float:
+    """Unlike a timeout, it may be 0, or many years."""
+    from fedvault.runtime.setting_values import parse_number
+
+    with suppress(InvalidInputError):
+        if 0 <= (seconds := parse_number("seconds", text)) <= MAX_AFTER_SECONDS:
+            return float(seconds)
+    raise click.UsageError(f"--archive-after is {text!r}, expected a duration such as 0s, 12h or 30d")
 
 
 def list_given_options() -> list[str]:
@@ -49,13 +60,14 @@ def archive_options(command: Callable[..., None]) -> Callable[..., None]:
 
     @wraps(command)
     def run_command(**values: Any) -> None:
-        url, endpoint, region, seconds, path = (values.pop(name.replace("-", "_")) for name in _OPTIONS)
+        url, endpoint, region, duration, path = (values.pop(name.replace("-", "_")) for name in _OPTIONS)
         if url is None:
             if names := list_given_options():
                 raise click.UsageError(f"--{names[0]} is set without --archive")
             return command(**values, archive=None)
         from fedvault.services.archive_settings import ArchiveSettings
 
+        seconds = _parse_duration(duration)
         credentials_path = Path(path).absolute() if path else None
         return command(
             **values, archive=ArchiveSettings(url, endpoint or "", region, seconds, credentials_path)

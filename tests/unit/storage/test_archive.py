@@ -2,11 +2,14 @@
 
 import asyncio
 import io
+import json
 import random
+import re
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import ExitStack, closing
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
@@ -15,6 +18,7 @@ from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.state import BlobEntry
+from fedvault.local_cluster.ports import reserve_ports
 from fedvault.services.archive_faults import ArchiveFault
 from fedvault.services.archive_settings import ArchiveSettings, Credentials
 from fedvault.services.storage import quota
@@ -27,11 +31,14 @@ from fedvault.services.storage.reads import MAX_DISK_READS_PER_ORGANIZATION
 from fedvault.shards.file_layout import compute_file_size
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_table
+from tests.cluster.harness import run_cli
 from tests.support.encoded_blobs import encode_blob
-from tests.support.object_stores import alter_shards, requires_minio, run_minio, run_proxy
+from tests.support.http_proxy import requires_tinyproxy, run_tinyproxy
+from tests.support.object_stores import HOST, alter_shards, requires_minio, run_minio, run_proxy
 from tests.support.stored_shard import StoredShard
 
 SETTINGS = ArchiveSettings("s3://bucket/a/b", "http://127.0.0.1:1", "us-east-1", 1)
+OPTIONS = ["--archive=s3://bucket", f"--archive-endpoint={SETTINGS.endpoint}"]
 SECRET = "the-secret"
 
 
@@ -90,6 +97,24 @@ def test_credentials_come_only_from_the_file(tmp_path, monkeypatch, text, proble
     with pytest.raises(InvalidInputError, match=problem) as caught:
         settings.load_credentials()
     assert SECRET not in str(caught.value)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["storage-0", "--archive-after=1d"], "is set without --archive"),
+        (["storage-0", "--archive=s3://bucket"], "needs an --archive-endpoint"),
+        (["storage-0", *OPTIONS, "--archive-after=-1"], "expected a duration"),
+        (["storage-0", *OPTIONS, "--archive-after=soon"], "expected a duration"),
+        (["storage-0", *OPTIONS], "needs AWS_ACCESS_KEY_ID"),
+        (["validator", *OPTIONS], "expected the role all or storage-N"),
+    ],
+)
+def test_serve_refuses_incomplete_options_before_it_writes(tmp_path, monkeypatch, arguments, message):
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID", raising=False)
+    paths = "--home", tmp_path, "--data-directory", tmp_path / "data"
+    assert message in run_cli("serve", *arguments, *paths, expected_status=2).stderr
+    assert not list(tmp_path.iterdir())
 
 
 def test_node_without_an_archive_does_not_import_the_library():
@@ -280,3 +305,48 @@ def test_page_of_another_server_is_neither_an_empty_listing_nor_a_shard(proxy, b
     ):
         with pytest.raises(ArchiveError, match="rejects requests"):
             request()
+
+
+def store_and_delete_object(settings):
+    store, data, copy = ObjectStore(settings, "node"), bytes(range(256)) * 4096, bytearray(2**20)
+    store.put_object("a", io.BytesIO(data))
+    assert store.read_range("a", 0, memoryview(copy)) == len(data) and copy == data
+    store.delete_object("a")
+
+
+@requires_minio
+def test_documented_permissions_suffice_for_a_temporary_key(minio, tmp_path):
+    actions = re.findall(r"`(s3:\w+)`", (Path(__file__).parents[3] / "docs" / "archive.md").read_text())
+    bucket, path = minio.create_bucket(is_versioned=True), tmp_path / "credentials"
+    statement = {"Effect": "Allow", "Action": actions, "Resource": [f"arn:aws:s3:::{bucket}*"]}
+    keys = minio.create_client("sts").assume_role(
+        RoleArn="arn:minio:iam:::role/node",
+        RoleSessionName="node",
+        Policy=json.dumps({"Version": "2012-10-17", "Statement": [statement]}),
+    )["Credentials"]
+    path.write_text(
+        f"AWS_ACCESS_KEY_ID={keys['AccessKeyId']}\nAWS_SECRET_ACCESS_KEY={keys['SecretAccessKey']}\n"
+        f"AWS_SESSION_TOKEN={keys['SessionToken']}\n"
+    )
+    store_and_delete_object(minio.create_settings(bucket, credentials_path=path))
+    assert not minio.list_versions(bucket, "")
+    with pytest.raises(ArchiveError, match="refuses the credentials"):
+        store_and_delete_object(minio.create_settings(minio.create_bucket(), credentials_path=path))
+
+
+@requires_minio
+@pytest.mark.parametrize("uses_proxy", [False, pytest.param(True, marks=requires_tinyproxy)])
+def test_tls_needs_a_trusted_certificate(tmp_path, monkeypatch, uses_proxy):
+    monkeypatch.delenv("AWS_CA_BUNDLE", raising=False)
+    with ExitStack() as stack:
+        minio = stack.enter_context(run_minio(tmp_path, uses_tls=True))
+        if uses_proxy:
+            proxy = stack.enter_context(run_tinyproxy(tmp_path, HOST, stack.enter_context(reserve_ports(1))))
+            monkeypatch.setenv("FEDVAULT_PROXY", proxy.url)
+        settings = minio.create_settings(minio.create_bucket())
+        with pytest.raises(ArchiveError, match="is unreachable") as caught:
+            store_and_delete_object(settings)
+        assert caught.value.detail == "SSLError"
+        monkeypatch.setenv("AWS_CA_BUNDLE", minio.certificate_path)
+        store_and_delete_object(settings)
+        assert not uses_proxy or set(proxy.list_tunnels()) == {f"{HOST}:{minio.port}"}

@@ -13,7 +13,7 @@ services:
       - --monitor=0.0.0.0:7390
     # For an archive, this file sets FEDVAULT_ARCHIVE, FEDVAULT_ARCHIVE_ENDPOINT and FEDVAULT_ARCHIVE_CREDENTIALS.
     env_file:
-      - path: /etc/fedvault/archive.env
+      - path: archive.env
         required: false
     ports:
       # FEDVAULT_PORT is the port of the address on the ledger.

@@ -29,7 +29,7 @@ DATABASE_RESERVE_BYTES = 16 * 2**20
 # no_capacity.
 UNKNOWN_FREE_BYTES = 2**50
 # Above this part of the room for updates, repair waits for the archive's moves, so that updates still fit.
-MAX_BACKLOG_USAGE = 0.75
+MAX_BACKLOG_USAGE = 0.6
 BACKLOG_WAIT_SECONDS, BACKLOG_POLL_SECONDS = 5.0, 0.05
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
@@ -152,11 +152,16 @@ class DiskQuota:
         return (used_bytes - self.trash_bytes) / room_bytes if room_bytes > 0 else 1.0
 
     async def _wait_for_archive(self, archive: ShardArchive) -> None:
-        """A repair of years of shards can arrive faster than they move on."""
+        """A repair of years of shards can arrive faster than they move on, which they do once committed.
+
+        If nothing can move by the deadline, repair has its usual room.
+        """
         deadline = time.monotonic() + BACKLOG_WAIT_SECONDS
-        while archive.has_backlog and self.compute_usage_fraction() > MAX_BACKLOG_USAGE:
+        while archive.can_move and self.compute_usage_fraction() > MAX_BACKLOG_USAGE:
             if time.monotonic() > deadline:
-                raise UnavailableError("the node must first move shards to its archive", "no_capacity")
+                if archive.has_backlog:
+                    raise UnavailableError("the node must first move shards to its archive", "no_capacity")
+                return
             await asyncio.sleep(BACKLOG_POLL_SECONDS)
 
     def get_room_gauges(self) -> dict[str, float]:

@@ -107,6 +107,10 @@ class ShardArchive:
         """The fault for which the last probe could not read at all."""
         return self._faults.get("read_probe")
 
+    @property
+    def can_move(self) -> bool:
+        return self.is_writable and "move" not in self._faults
+
     def list_faults(self) -> set[ArchiveFault]:
         is_slow = self._store and time.monotonic() < self._store.slow_time + self.slow_report_seconds
         return {*self._faults.values(), *([ArchiveFault.SLOW] if is_slow else [])}
