@@ -44,7 +44,9 @@ needs `data_shards` confirming holders.
 - Repair first waited only while the mover had a backlog. A repaired shard cannot move before its relocation commits, so
   repairs filled nodes with capacities for 10 rounds, and the next round got `no_capacity`. Repair now waits above 60% of the
   room whenever the archive works.
-- That leaves such a node room for one round and little more. With rounds back to back during the repair of
-  4 of 12 nodes, the second round still got `no_capacity`. With capacities for 30 rounds, none of the 3 rounds did.
+- That does not suffice for capacities of 10 rounds, which are 25 files on each node. During the repair of 4 of 12 such nodes,
+  the second round got `no_capacity` in one run, and the first in another, so the test of 100 rounds runs its next round after
+  the repair. The likely cause, not confirmed, is that the uncommitted shards of 48 concurrent repairs alone exceed the limit,
+  so the wait times out with nothing to move. With capacities for 30 rounds, all 3 rounds during a repair fitted, in one run.
 - Restorations in place reserve no space, so up to 60 of them can pass the limit together. A node with room for 25 files
   peaked at 92% of its capacity.

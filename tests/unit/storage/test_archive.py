@@ -274,7 +274,14 @@ def test_repair_waits_for_the_moves_once_the_disk_fills(tmp_path, proxy, monkeyp
     node = ArchivedShard(tmp_path, proxy).node
     monkeypatch.setattr(quota, "BACKLOG_WAIT_SECONDS", 0.1)
     monkeypatch.setattr(node.quota, "compute_usage_fraction", lambda: 0.8)
-    asyncio.run(node.quota.check_capacity(1, "repair"))
+
+    async def wait_for_uncommitted_shards():
+        task = asyncio.create_task(node.quota.check_capacity(1, "repair"))
+        await asyncio.sleep(0)
+        assert not task.done()
+        await task
+
+    asyncio.run(wait_for_uncommitted_shards())
     node.archive.has_backlog = True
     asyncio.run(node.quota.check_capacity(1, "update"))
     with pytest.raises(UnavailableError, match="must first move shards"):
