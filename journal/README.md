@@ -105,6 +105,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2423 Near copies with dominant values](2423-near-copies-with-dominant-values.md) | The radius follows the values that a few outliers dominate. SGD after a rollback stays refused. | Holds |
 | [2440 A failed challenge moves a shard](2440-a-failed-challenge-moves-a-shard.md) | Only an outage loses a node, which returns without a wait. A quorum's failed challenges move one shard. | Revised by [2640](2640-a-node-that-loses-many-shards.md) |
 | [2640 A node that loses many shards](2640-a-node-that-loses-many-shards.md) | After 16 moved shards, a member's next lost shard gets its node declared. A member adds less to the ledger than in 0.3. | Holds |
+| [2641 Checks of release 0.4](2641-checks-of-release-0-4.md) | 147 of 149 old reproductions pass, as do a pilot and the history checker with 10 members. Two runs with 40 did not finish. | Holds |
 | [2424 The origin of a saved whole model](2424-the-origin-of-a-saved-whole-model.md) | A new task's spec names the model whose files it starts from, so revocations reach it. | Holds |
 | [2480 The store's forecast](2480-the-stores-forecast.md) | The growth comes from the ledger, and the room from the nodes' claims, within the caps and limited against f liars. | Holds |
 | [2490 Transformers decides what a checkpoint means](2490-transformers-decides-what-a-checkpoint-means.md) | Renamed tensors, ties and differing configs are resolved by the installed library, or refused. | Holds |
