@@ -31,10 +31,9 @@ from fedvault.transfers.scheduler import Job, Source
 # Each forwarder connects to every holder.
 FORWARDER_COUNT = 4
 # A window's reply also waits for the holders, so the other windows must fill the link meanwhile.
-WINDOWS_IN_FLIGHT, FORWARDING_SECONDS = 12, 1.0
-# Beyond one for each forwarder, the windows in flight are those of this duration. On a very slow link, more
-# would delay the sessions' echoes, and a reset could lose them.
-MAX_QUEUE_SECONDS = 2.0
+WINDOWS_IN_FLIGHT, FORWARDING_SECONDS = 24, 1.0
+# Below this rate, each forwarder has one window. More would delay the sessions' echoes, which ends them.
+MIN_PIPELINED_BYTE_RATE = 1e6
 SPARE_FORWARDER_COST = WINDOWS_IN_FLIGHT + 1
 # A forwarder that has failed or was overtaken comes last for this long, which doubles each time.
 PENALTY_SECONDS = 5.0
@@ -188,16 +187,15 @@ class ForwardedUpload:
 
     async def _forward_windows(self, windows: list[range]) -> None:
         geometry, loop = self._geometry, asyncio.get_running_loop()
-        slots, start_time = asyncio.Semaphore(slot_count := FORWARDER_COUNT), loop.time()
-        completed_count = 0
+        slots, start_time = asyncio.Semaphore(FORWARDER_COUNT), loop.time()
+        completed_bytes = 0
 
         async def send_window(stripes: range) -> None:
-            nonlocal slot_count, completed_count
+            nonlocal completed_bytes
             async with slots:
                 await forward_window(stripes)
-            completed_count += 1
-            if (slot_count + 1) * (loop.time() - start_time) < MAX_QUEUE_SECONDS * completed_count:
-                slot_count += 1
+            completed_bytes += len(stripes) * geometry.plaintext_stripe_bytes
+            if completed_bytes > MIN_PIPELINED_BYTE_RATE * (loop.time() - start_time):
                 slots.release()
 
         async def forward_window(stripes: range) -> None:

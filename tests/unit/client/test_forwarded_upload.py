@@ -82,8 +82,8 @@ def test_stripes_start_at_the_first_stripe_and_wrap_around():
     assert nodes.first_stripes[0] == 30 and nodes.first_stripes[-1] < 30
 
 
-@pytest.mark.parametrize(("window_seconds", "expected_count"), [(0.02, 12), (0.6, 4)])
-def test_only_a_fast_link_gets_many_windows_in_flight(window_seconds, expected_count):
+@pytest.mark.parametrize(("window_seconds", "expected_counts"), [(0.02, range(13, 25)), (0.6, [4])])
+def test_only_a_fast_link_gets_many_windows_in_flight(window_seconds, expected_counts):
     nodes, link, waiting, counts = SimulatedNodes(), asyncio.Lock(), [], []
     call = nodes.call
 
@@ -98,7 +98,7 @@ def test_only_a_fast_link_gets_many_windows_in_flight(window_seconds, expected_c
 
     nodes.call = call_through_link
     assert run_upload(nodes) == list(range(6))
-    assert max(counts) == expected_count
+    assert max(counts) in expected_counts
 
 
 @pytest.mark.parametrize("fault", ["dead", "silent"])
