@@ -81,6 +81,8 @@ class Upload:
     slow is hedged at once.
     A transfer is not hedged while its source `is_excused`.
 
+    An upload that `is_parallel` sends all shards at once, and does not yield to other traffic on its link.
+
     A node's refusal proves nothing, so it only starts `check_refusal` beside the transfers. That ends the
     upload by raising the ledger's reason, if there is one.
 
@@ -103,6 +105,7 @@ class Upload:
     renew: Callable[[StorageNode, int], Awaitable[Receipt]] | None = None
     is_excused: Callable[[Source], bool] = lambda _: False
     forward: ForwardFunction | None = None
+    is_parallel: bool = False
     receipts: dict[int, Receipt] = field(default_factory=dict)
     # By shard index: the nodes whose receipts were discarded since the last call of `complete`.
     _former_holders: dict[int, int] = field(default_factory=dict)
@@ -408,12 +411,14 @@ class Upload:
             size,
             list_sources,
             uses_link=self.uses_own_link,
+            ignores_limit=self.is_parallel,
             is_excused=self.is_excused,
             is_resumed=self._is_resumed,
             slack_round_trips=SLOW_START_ROUND_TRIPS,
             is_withdrawn=lambda source: early_readers.get(_get_node_id(source), False),
         )
-        job.admit = partial(self._admit_shard, job)
+        if not self.is_parallel:
+            job.admit = partial(self._admit_shard, job)
         await wait_for_first(
             self.transfers.run_job(job, partial(self._store_shard, config), record_error),
             self._check_refusals(has_refusal),

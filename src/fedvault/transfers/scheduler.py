@@ -83,6 +83,8 @@ class Job:
     get_priority: Callable[[], int] = int
     expects_sources: Callable[[], bool] = bool
     uses_link: bool = True
+    # Whether all transfers start at once, whatever the link's limit.
+    ignores_limit: bool = False
     wait_seconds: float = 0.0
     # A transfer that makes progress is late this many of its round trips later.
     slack_round_trips: int = 0
@@ -411,7 +413,7 @@ class Scheduler:
                 if not job.running and not job.expects_sources():
                     decisions.ended.append(job)
                 return
-            if job.link_bytes and not self._has_window(job):
+            if job.link_bytes and not (job.ignores_limit or self._has_window(job)):
                 self._limited_class = self._get_rank(job)[0]
                 return
             if delay := job.admit(source):

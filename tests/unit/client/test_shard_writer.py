@@ -85,6 +85,11 @@ def test_few_shards_are_sent_at_a_time_the_nearest_four_and_then_the_most_distan
     assert max(Counter(start_times.values()).values()) == 3
 
 
+def test_parallel_upload_starts_all_large_shards_at_once():
+    upload = Uploader().upload_blob(create_transfer(seconds=3), length=672 * 10**6, is_parallel=True)
+    assert list(Counter(run_in_virtual_time(upload)[0].values()).values()) == [14]
+
+
 def test_shards_that_readers_need_end_first_and_the_link_stays_full():
     """The transfers share a link of 50 MB/s, whose queue the sender cannot measure."""
     uploader, sent_bytes, running, end_times = Uploader(), Counter(), set(), []

@@ -19,17 +19,23 @@ from fedvault.client.submitting.updates import NewUpdate
 from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.masking import Masking
 from fedvault.formats.statements import MaskedProtection, Statement
+from fedvault.formats.storage_requests import MAX_SHARD_BODY_BYTES
 from fedvault.ledger.heads import Head
 from fedvault.runtime.spools import Spool
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import encode_stripe
 from fedvault.shards.fingerprints import combine_slice_hashes, hash_slice
+from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import compute_shard_root
 from fedvault.shards.keys import derive_content_key, wrap_content_key
 
 if TYPE_CHECKING:
     from fedvault.masking.sender import UpdateMasker
     from fedvault.masking.streams import Words
+
+
+def has_large_shards(header: BlobHeader) -> bool:
+    return Geometry(header).shard_bytes > MAX_SHARD_BODY_BYTES
 
 
 class Shards:
@@ -92,6 +98,11 @@ class EncodedUpdate:
     shards: Shards
     reference: str
     masker: "UpdateMasker | None" = None
+
+    @property
+    def is_large(self) -> bool:
+        """Whether the update is masked, and its shards are always sent in pieces."""
+        return self.masker is not None and has_large_shards(self.statement.blob.header)
 
     async def complete_statement(self, session: Session) -> Statement:
         from fedvault.runtime.blas import limit_blas_threads

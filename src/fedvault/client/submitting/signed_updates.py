@@ -77,6 +77,7 @@ class SignedUpdate:
         self.authorization = sign_statement(self._key, consortium_id, encoded.statement)
         # A bound method would form a reference cycle, which keeps the shards until a garbage collection.
         self._sender = sender = _ShardSender(session, head, encoded, self.authorization)
+        is_forwarded = _is_forwarded(session, head.config, encoded)
         self.upload = Upload(
             consortium_id,
             blob,
@@ -86,7 +87,10 @@ class SignedUpdate:
             check_refusal=partial(check_authorization, session.ledger, self.authorization),
             read_head=session.ledger.find_confirmed_head,
             renew=sender.renew_receipt,
-            forward=sender.forward_shards if _is_forwarded(session, head.config, encoded) else None,
+            forward=sender.forward_shards if is_forwarded else None,
+            # One large shard exceeds the link's limit, and its one connection would compete with all those
+            # on which the member's nodes serve the round (journal/2583).
+            is_parallel=encoded.is_large and not is_forwarded,
         )
 
     @property
