@@ -1,5 +1,6 @@
 """A submission that keeps its update, its shards and its pair masks in files, as it does for large ones."""
 
+import asyncio
 import os
 from unittest import mock
 
@@ -8,10 +9,16 @@ import pytest
 from fedvault import Client, InvalidInputError
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
+from fedvault.client.submitting import submission
+from fedvault.formats.inspector_requests import InspectUpdate
+from fedvault.formats.requests import ReserveRound
+from fedvault.formats.storage_requests import ForwardStripes, StoreShardPiece
 from fedvault.home import outbox
+from fedvault.network.pool import ConnectionPool
 from fedvault.runtime.buffers import BufferPool
 from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
 from tests.support.interrupted_submissions import list_outbox_files, submit_until_uploaded
+from tests.support.storage import list_shard_files
 
 MEMBER = "member-00"
 MAX_MEMORY_BYTES = 2**17
@@ -83,3 +90,48 @@ def test_full_disk_leaves_no_file_and_binds_no_round(create_cluster, tmp_path, w
         client.submit_update(cluster.create_update(MEMBER, 2), parent=parent, timeout=TIMEOUT)
     assert list_outbox_files(client.home.directory) == []
     assert len(cluster.run_round().manifest.inputs) == len(cluster.members)
+
+
+@pytest.mark.parametrize("link_mbit", [1000, 100], ids=["direct", "forwarded"])
+def test_update_that_is_refused_during_its_upload_leaves_no_shard_and_reaches_no_inspector(
+    create_cluster, tmp_path, link_mbit
+):
+    """A node takes four uncertified shards of a member, so five refusals could lock that out."""
+    members = [{"name": f"member-0{index}", "link_mbit": 1000 if index else link_mbit} for index in range(4)]
+    cluster = create_cluster(members, layout=write_sliced_layout(tmp_path, 280))
+    client, call = cluster.get_client(MEMBER), ConnectionPool.call
+    parent, requests, bodies = client.get_model(), [], []
+
+    def list_update_shards():
+        paths = (path for name in cluster.list_names("storage") for path in list_shard_files(cluster, name))
+        return [path for path in paths if path.name.startswith("1-")]
+
+    async def record_call(pool, endpoint, request, *arguments, **options):
+        requests.append(request)
+        reply = await call(pool, endpoint, request, *arguments, **options)
+        if isinstance(request, StoreShardPiece | ForwardStripes):
+            bodies.append(len(options["body"]))
+        return reply
+
+    async def refuse_late(*arguments):
+        byte_count = 0
+        while not byte_count or byte_count < sum(bodies):
+            byte_count = sum(bodies)
+            await asyncio.sleep(1)
+        raise InvalidInputError("a refusal")
+
+    with (
+        mock.patch.object(ConnectionPool, "call", record_call),
+        mock.patch.object(submission, "check_change_count", refuse_late),
+    ):
+        for seed in range(2, 7):
+            bodies.clear()
+            with pytest.raises(InvalidInputError, match="a refusal"):
+                client.submit_update(
+                    cluster.create_update(MEMBER, seed, parent), parent=parent, timeout=TIMEOUT
+                )
+    assert not any(isinstance(item, InspectUpdate) for item in requests)
+    assert all(item.is_dry_run for item in requests if isinstance(item, ReserveRound))
+    assert list_update_shards() == [] and list_outbox_files(client.home.directory) == []
+    client.submit_update(cluster.create_update(MEMBER, 1, parent), parent=parent, timeout=TIMEOUT)
+    assert len(list_update_shards()) >= 6

@@ -33,7 +33,11 @@ from fedvault.runtime.tasks import run_without_stage, set_timeout_cause, start_t
 MIN_FORWARDED_BYTES = 2**23
 
 
-async def _read_range(encoded: EncodedUpdate, index: int, start: int, end: int) -> memoryview:
+async def _read_range(
+    encoded: EncodedUpdate, is_checked: asyncio.Event | None, index: int, start: int, end: int
+) -> memoryview:
+    if is_checked and end == encoded.shards.geometry.shard_bytes:
+        await is_checked.wait()
     if isinstance(encoded.shards.spool, MemorySpool):
         return encoded.shards.read_range(index, start, end)
     return await asyncio.to_thread(encoded.shards.read_range, index, start, end)
@@ -46,9 +50,13 @@ async def send_shard(
     node: StorageNode,
     index: int,
     on_sent: Callable[[], None] | None = None,
+    is_checked: asyncio.Event | None = None,
 ) -> Receipt:
+    """The shard's last stripe waits for `is_checked`."""
     request = requests.StoreShard(authorization, index, encoded.shards.table)
-    return await upload_shard(pool, node.endpoint, request, partial(_read_range, encoded, index), on_sent)
+    return await upload_shard(
+        pool, node.endpoint, request, partial(_read_range, encoded, is_checked, index), on_sent
+    )
 
 
 def _is_forwarded(session: Session, config: Config, encoded: EncodedUpdate) -> bool:
@@ -77,6 +85,8 @@ class SignedUpdate:
         self.authorization = sign_statement(self._key, consortium_id, encoded.statement)
         # A bound method would form a reference cycle, which keeps the shards until a garbage collection.
         self._sender = sender = _ShardSender(session, head, encoded, self.authorization)
+        # While the caller keeps this clear, no shard becomes complete, and no inspector is asked.
+        self.is_checked = sender.is_checked
         is_forwarded = _is_forwarded(session, head.config, encoded)
         self.upload = Upload(
             consortium_id,
@@ -87,10 +97,11 @@ class SignedUpdate:
             check_refusal=partial(check_authorization, session.ledger, self.authorization),
             read_head=session.ledger.find_confirmed_head,
             renew=sender.renew_receipt,
+            is_excused=lambda _: not sender.is_checked.is_set(),
             forward=sender.forward_shards if is_forwarded else None,
             # One large shard exceeds the link's limit, and its one connection would compete with all those
-            # on which the member's nodes serve the round (journal/2583).
-            is_parallel=encoded.is_large and not is_forwarded,
+            # on which the member's nodes serve the round (journal/2583). A proxy may be a slow link.
+            is_parallel=encoded.is_large and not (is_forwarded or session.pool.has_tunnels()),
         )
 
     @property
@@ -146,6 +157,7 @@ class SignedUpdate:
             from fedvault.remote.inspectors import collect_approvals
 
             session = self._session
+            await self.is_checked.wait()
             async with start_tasks(self.complete_statement()) as (projection,):
                 await self.confirm_round()
                 signed = sign_statement(self._key, session.genesis.consortium_id, await projection)
@@ -176,7 +188,8 @@ class _ShardSender:
         self._gateways = session.gateways.addresses if session.gateways else ()
         self.statement = None if encoded.masker else encoded.statement
         self._sent_indexes, self._acknowledged_indexes = set[int](), set[int]()
-        self.is_nearly_stored = asyncio.Event()
+        self.is_nearly_stored, self.is_checked = asyncio.Event(), asyncio.Event()
+        self.is_checked.set()
         self._announcer = Announcer(session.pool, session.genesis, head.config, encoded.shards.table)
         if self.statement:
             self._announcer.set_statement(self.statement)
@@ -200,7 +213,9 @@ class _ShardSender:
 
     async def send_shard(self, node: StorageNode, index: int) -> Receipt:
         on_sent = partial(self._record_holder, node.node_id, index)
-        receipt = await send_shard(self._pool, self._encoded, self._signed, node, index, on_sent)
+        receipt = await send_shard(
+            self._pool, self._encoded, self._signed, node, index, on_sent, self.is_checked
+        )
         self._acknowledged_indexes.add(index)
         self._check_progress()
         return receipt
@@ -237,7 +252,7 @@ class _ShardSender:
             request,
             holders,
             replace_holder,
-            partial(_read_range, encoded),
+            partial(_read_range, encoded, self.is_checked),
             compute_first_stripe(
                 self._config, encoded.statement.member, encoded.shards.geometry.stripe_count
             ),

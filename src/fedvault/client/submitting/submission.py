@@ -17,7 +17,7 @@ from fedvault.client.queries.ledger_reads import get_round_state
 from fedvault.client.results import Certificate
 from fedvault.client.session import Session
 from fedvault.client.submitting.adapter_tags import has_adapter
-from fedvault.client.submitting.encoded_updates import encode_update
+from fedvault.client.submitting.encoded_updates import encode_update, has_large_shards
 from fedvault.client.submitting.masked_updates import PinnedRound
 from fedvault.client.submitting.near_copies import NearCopyCheck
 from fedvault.client.submitting.parent_checks import check_parent
@@ -45,7 +45,7 @@ from fedvault.client.submitting.submission_steps import (
 from fedvault.client.submitting.updates import NewUpdate, Origin
 from fedvault.client.task_selection import check_task_named, has_other_tasks
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
-from fedvault.formats.blobs import list_holders
+from fedvault.formats.blobs import BlobHeader, list_holders
 from fedvault.formats.blocks import RecordProof
 from fedvault.formats.config import Config
 from fedvault.formats.round_records import UpdateRecord
@@ -119,6 +119,8 @@ class Submission:
         self.signed: SignedUpdate | None = None
         self._outbox = OutboxFile(session.home, self.round_id)
         self._near_copies: NearCopyCheck | None = None
+        # The checks of the update's values that have not run yet.
+        self._pending_checks: list[Callable[[], Awaitable[None]]] = []
         self._is_record_sent = False
         # Why the round's pending update, which is another one, cannot be submitted.
         self._pending_error: FedvaultError | None = None
@@ -166,7 +168,7 @@ class Submission:
                             replace(state, signing_context=context, failure=None),
                         )
                 case Step.CERTIFY:
-                    if proof := await self._certify_update():
+                    if proof := await self._certify_beside_checks():
                         assert self.signed and isinstance(proof.record, UpdateRecord)
                         # The wrapped key is random, so an equal statement is this call's. An earlier
                         # certificate may be revoked by now.
@@ -246,9 +248,14 @@ class Submission:
         advice = "that update is now saved, so wait for the next round"
         raise self._create_conflict(bytes.fromhex(certificate.fingerprint), advice)
 
+    async def _run_pending_checks(self) -> None:
+        while self._pending_checks:
+            await self._pending_checks.pop(0)()
+
     async def _check_and_write_outbox(self, near_copies: NearCopyCheck) -> OutboxHeader | None:
         session, head, update = self.session, self.head, self.update
         self._is_repeated_update = await check_earlier_use(session, head, update)
+        checks: list[Callable[[], Awaitable[None]]] = [near_copies.check_before_upload]
         if (reservation := read_reservation(session.home, self.round_id)) and self._is_own(reservation):
             # The checks of the other branch have preceded the reservation.
             check_reserved_parent(head, reservation)
@@ -256,8 +263,12 @@ class Submission:
             await check_trained(session, head, update)
             await check_named_parents(session, head, update)
             check_values = check_change_count if head.state.masked_round else check_range
-            await check_values(session, head.state.round, update)
-        await near_copies.check_before_upload()
+            checks.insert(0, partial(check_values, session, head.state.round, update))
+        code = head.round_config.storage.code
+        masked_header = BlobHeader(self.round_id, session.home.name, session.definition.masked_shape, code)
+        self._pending_checks = checks
+        if not (head.state.masked_round and has_large_shards(masked_header)):
+            await self._run_pending_checks()
         assert head.state.round.parent is not None
         header = OutboxHeader(
             update.fingerprint, head.state.round.parent.fingerprint, update.origin.reference
@@ -289,7 +300,10 @@ class Submission:
         self._near_copies = near_copies
         log = TrainingLog(session.home, self.ledger.task)
         self._is_repeated_upload = log.record_upload(self.state.round_number)
-        return SignedUpdate(session, head, encoded)
+        signed = SignedUpdate(session, head, encoded)
+        if self._pending_checks:
+            signed.is_checked.clear()
+        return signed
 
     async def sync_home(self) -> None:
         """Make the outbox file and the sketch durable."""
@@ -354,15 +368,16 @@ class Submission:
     async def store_update(self, signed: SignedUpdate) -> None:
         """Reserve the round only at the upload's end, so that a home that is lost before binds no other."""
 
-        async def run_in_background(step: Callable[[], Awaitable[None]]) -> None:
-            await run_without_stage(step())
+        async def sync_after_checks() -> None:
+            await signed.is_checked.wait()
+            await run_without_stage(self.sync_home())
 
         is_reserving = asyncio.Event()
         async with start_tasks(
             self.reserve_round(signed, is_dry_run=True),
             self.confirm_parent(signed),
             signed.collect_approvals(),
-            run_in_background(self.sync_home),
+            sync_after_checks(),
         ) as tasks:
             dry_run, confirmation, inspection, home_sync = prerequisites = tuple(tasks)
             reservation = self._reserve_before_last_receipts(signed, prerequisites, is_reserving)
@@ -418,6 +433,19 @@ class Submission:
         with suppress(RefusedError):
             await wait_at_most(wait_for_node_change(), min(FULL_STORE_RETRY_SECONDS, deadline - loop.time()))
         return True
+
+    async def _certify_beside_checks(self) -> RecordProof | None:
+        """A large masked update's values are checked during its upload, which discloses nothing.
+
+        A node drops an incomplete shard when its sender needs the room, so a refusal uses up no quota.
+        """
+        assert self.signed is not None
+        if not self._pending_checks:
+            return await self._certify_update()
+        async with start_tasks(self._certify_update()) as (certification,):
+            await run_without_stage(self._run_pending_checks())
+            self.signed.is_checked.set()
+            return await certification
 
     async def _certify_update(self) -> RecordProof | None:
         """Return None after a failure, which `state` then has."""
