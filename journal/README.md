@@ -113,6 +113,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2541 More reads at once](2541-more-reads-at-once.md) | The limit on unfinished reads grows with the trainers. A holder that was asked before its shard arrived is asked again. | Holds |
 | [2542 Reads during a forwarded upload](2542-reads-during-an-upload.md) | Trainers start at different stripes, and aggregators read open uploads. Shards at their readers would save 4%. | Holds |
 | [2543 An aggregator's CPU time, again](2543-an-aggregators-cpu-time.md) | Projections are 41% of it. A masked slice is added when it is read, and a worker's share is one request. | Holds |
+| [2544 Slow machines resign](2544-slow-machines-resign.md) | A machine at half speed becomes the last standby for five rounds, and readers avoid its member's nodes. | Holds |
 | [2580 Forwarders and holders of a slow upload](2580-forwarders-and-holders-of-a-slow-upload.md) | Each gateway's own nodes forward, and a failed holder is replaced during the upload. | Holds |
 | [2581 The first shards end first](2581-the-first-shards-end-first.md) | An upload is bound by its link. The last three shards wait, so readers get theirs earlier. | Holds |
 | [2620 Trainers check their parent](2620-trainers-check-their-parent.md) | A trainer recomputes a masked model that is disputed or has moved too far, and submits nothing on a wrong one. | Holds |

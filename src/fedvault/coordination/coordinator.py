@@ -32,6 +32,7 @@ from fedvault.coordination.board import ReportBoard
 from fedvault.coordination.inputs import InputTable, compute_reading_limit
 from fedvault.coordination.outbox import Outbox
 from fedvault.coordination.previews import PreviewStore
+from fedvault.coordination.resignations import RESIGNED_ROUND_COUNT, Resignations
 from fedvault.coordination.standbys import StandbyPolicy, is_catching_up
 from fedvault.coordination.sums import RunningSum
 from fedvault.coordination.timers import Timers
@@ -88,8 +89,18 @@ class Effects(NamedTuple):
 class Coordinator:
     """One round's state. The driver polls after each head, report and result, and at the deadline."""
 
-    def __init__(self, genesis: Genesis, key: SigningKey, machine: Machine, head: ChainHead) -> None:
-        self._key, self.view = key, RoundView(genesis, machine, head)
+    def __init__(
+        self,
+        genesis: Genesis,
+        key: SigningKey,
+        machine: Machine,
+        head: ChainHead,
+        resignations: Resignations | None = None,
+    ) -> None:
+        self._key, self._resignations = key, resignations or Resignations()
+        self.view = RoundView(
+            genesis, machine, head, self._resignations.list_machines(head.state.round.number)
+        )
         self.inputs = InputTable(self.view.slice_bytes, compute_reading_limit(self.view.round_config))
         self.board, self._outbox = ReportBoard(self.view), Outbox()
         self._standbys, self._previews = StandbyPolicy(), PreviewStore()
@@ -119,7 +130,8 @@ class Coordinator:
         self.inputs.set_members(members, not self.view.is_closed)
 
     def set_head(self, head: ChainHead) -> None:
-        previous, self.view = self.view, RoundView(self.view.genesis, self.view.machine, head)
+        previous, resigned = self.view, self._resignations.list_machines(head.state.round.number)
+        self.view = RoundView(previous.genesis, previous.machine, head, resigned)
         self.board.set_view(self.view)
         inputs, previous_inputs = (
             (item.members, item.round.unreadable_members) for item in (self.view, previous)
@@ -134,6 +146,8 @@ class Coordinator:
         if self.view.is_masked:
             report = self._previews.restore_report(self.view, sender, report)
         self.board.add_report(sender, report)
+        if sender in self.view.machines and sender != self.view.machine:
+            self._resignations.last_rounds[sender] = report.last_resigned_round
         if sender in self.view.neighbors and sender != self.view.machine:
             if report.measured_count < self._standbys.get_count(sender):
                 self._outbox.observe_restart(sender)
@@ -257,6 +271,9 @@ class Coordinator:
             view.machine.machine_index,
             tuple(self._report_partition(item, failures) for item in view.own_partitions if view.is_final),
             measured_count=self._standbys.get_reported_count(view),
+            last_resigned_round=self._resignations.last_rounds[view.machine]
+            if view.machine in view.resigned
+            else 0,
             lacks_seeds=self.unmasking is not None and self.unmasking.is_timed_out,
         )
         if self._decision and view.is_final and view.machine in view.first_committee:
@@ -420,8 +437,17 @@ class Coordinator:
         elif (hashes := self.board.assemble_table()) and self._is_sum_within_limit():
             yield jobs.DescribeModel(hashes)
 
+    def _apply_resignations(self, timers: Timers) -> None:
+        view = self.view
+        if view.is_masked and view.own_partitions:
+            if self._standbys.is_resignation_due(view, timers):
+                self._resignations.last_rounds[view.machine] = view.round.number + RESIGNED_ROUND_COUNT
+            if self._resignations.list_machines(view.round.number) != view.resigned:
+                self.set_head(view.head)
+
     def poll(self, now: float) -> Effects:
-        view, timers = self.view, Timers(now)
+        self._apply_resignations(timers := Timers(now))
+        view = self.view
         if not view.own_partitions:
             return Effects([], [], timers.deadline)
         failures = self.inputs.list_lost(now) if self.is_decided else []

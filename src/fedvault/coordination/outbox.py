@@ -11,7 +11,7 @@ from fedvault.coordination.inputs import InputTable
 from fedvault.coordination.previews import MIN_PREVIEW_COUNT, abridge_measurements
 from fedvault.coordination.timers import Timers
 from fedvault.coordination.view import RoundView
-from fedvault.formats.aggregator_requests import RoundReport
+from fedvault.formats.aggregator_requests import PartitionReport, RoundReport
 
 # A report can be lost, and a peer that has restarted has forgotten it. So it is repeated after half the time
 # since the latest change, within these bounds.
@@ -35,12 +35,24 @@ class _Receiver:
         return self.send_time + min(max(delay, MIN_RESEND_SECONDS), MAX_RESEND_SECONDS)
 
 
+def _create_short_report(
+    report: RoundReport, partitions: tuple[PartitionReport, ...], count: int
+) -> RoundReport:
+    return RoundReport(
+        report.round_id,
+        report.machine_index,
+        partitions,
+        measured_count=count,
+        last_resigned_round=report.last_resigned_round,
+    )
+
+
 def _select_parts(view: RoundView, report: RoundReport, receiver: Machine) -> RoundReport:
     partitions = tuple(report.partitions[index] for index in view.audiences[receiver] if view.is_final)
     count = report.measured_count if receiver in view.neighbors else 0
     if receiver in view.first_committee:
         return replace(report, partitions=partitions, measured_count=count)
-    return RoundReport(report.round_id, report.machine_index, partitions, measured_count=count)
+    return _create_short_report(report, partitions, count)
 
 
 def _omit_known_measurements(report: RoundReport, previous: RoundReport | None) -> RoundReport:
@@ -92,6 +104,7 @@ class Outbox:
     def __init__(self) -> None:
         self._receivers: defaultdict[Machine, _Receiver] = defaultdict(_Receiver)
         self._source: tuple[RoundView, RoundReport] | None = None
+        self._has_sent_resignation = False
 
     def observe_restart(self, sender: Machine) -> None:
         """Shorten the delay to MIN_RESEND_SECONDS, which also limits what a false restart causes."""
@@ -121,6 +134,10 @@ class Outbox:
             return []
         reports, is_changed = [], self._source != (view, report)
         self._source = view, report
+        # The other machines only avoid this one's nodes, so they get it once in each round.
+        if report.last_resigned_round and not self._has_sent_resignation:
+            self._has_sent_resignation, notice = True, _create_short_report(report, (), 0)
+            reports += [(machine, notice) for machine in sorted(view.machines - view.audiences.keys())]
         for machine in view.audiences:
             if machine == view.machine or not (view.is_final or view.is_masked or machine in view.neighbors):
                 continue

@@ -5,7 +5,8 @@ from functools import cached_property
 
 from blake3 import blake3
 
-from fedvault.aggregation.partitions import Machine, Partition, plan_partitions
+from fedvault.aggregation.partitions import Machine, Partition, compute_committee_size, plan_partitions
+from fedvault.coordination.resignations import reorder_committees
 from fedvault.formats.aggregator_requests import (
     SQUARE_SUM_BYTES,
     AttestedRows,
@@ -26,9 +27,16 @@ from fedvault.masking.rounds import MaskParameters
 
 
 class RoundView:
-    """The facts that follow from `head`. Governance can change the partitions within a round."""
+    """The facts that follow from `head`. Governance can change the partitions within a round.
 
-    def __init__(self, genesis: Genesis, machine: Machine, head: ChainHead) -> None:
+    In a masked round, the `resigned` machines are the last standbys of their committees.
+    """
+
+    def __init__(
+        self, genesis: Genesis, machine: Machine, head: ChainHead, resigned: frozenset[Machine] = frozenset()
+    ) -> None:
+        self.head, self.is_masked = head, head.state.masked_round is not None
+        self.resigned = resigned if self.is_masked else frozenset()
         self.genesis, self.machine, self.definition = genesis, machine, genesis.get_definition(head.config)
         self.state, self.config, self.round_config = head.state, head.config, head.round_config
         self.round, self.threshold = head.state.round, head.config.aggregator_threshold
@@ -41,15 +49,17 @@ class RoundView:
             if entry.member not in self.round.unreadable_members
         )
         self.has_begun = self.is_final or bool(self.members)
-        self.partitions = plan_partitions(
+        self._plan = plan_partitions(
             genesis, self.config, self.state.absent_aggregators, self.state.overdue_count
+        )
+        self.partitions = reorder_committees(
+            self._plan, self.resigned, compute_committee_size(self.threshold)
         )
         self.first_committee = self.partitions[0].committee
         self.own_partitions = [item for item in self.partitions if machine in item.committee]
         self.model_header = BlobHeader(
             self.round.round_id, MODEL_MEMBER, self.definition.model_shape, self.round_config.storage.code
         )
-        self.is_masked = head.state.masked_round is not None
         self.input_shape = self.definition.masked_shape if self.is_masked else self.definition.update_shape
         self.slice_bytes = self.input_shape.length // self.input_shape.slice_count
         self.model_key_generation = self.round_config.get_group_key("models").generation
@@ -72,6 +82,17 @@ class RoundView:
     @cached_property
     def active_partitions(self) -> list[Partition]:
         return [item for item in self.own_partitions if self.machine in item.committee[: self.threshold]]
+
+    @cached_property
+    def planned_slice_count(self) -> int:
+        """The slices in which this machine is active without any resignation."""
+        return sum(
+            len(item.slices) for item in self._plan if self.machine in item.committee[: self.threshold]
+        )
+
+    @cached_property
+    def machines(self) -> set[Machine]:
+        return {machine for partition in self.partitions for machine in partition.committee}
 
     @cached_property
     def ranked_partitions(self) -> list[Partition]:

@@ -89,7 +89,8 @@ class RoundReport(RoundScoped, frozen=True, tag="round_report"):
     SUBSTITUTE_HOLDERS signatures for the counts 1, 2, and so on. The sender has measured at least
     `measured_count` inputs in all its active partitions. With `lacks_seeds`, its wait for the released seeds
     has timed out. `signed_failure` has tag ROUND_FAILURE. `previews` are projections, which the measurements
-    of later reports may name by their BLAKE3 hashes.
+    of later reports may name by their BLAKE3 hashes. Up to `last_resigned_round`, the sender is too slow to
+    be active in masked rounds.
     """
 
     machine_index: Annotated[int, Meta(ge=0, lt=MAX_AGGREGATOR_MACHINES)]
@@ -101,6 +102,7 @@ class RoundReport(RoundScoped, frozen=True, tag="round_report"):
     lacks_seeds: bool = False
     signed_failure: SignedFailure | None = None
     previews: tuple[Projection, ...] = ()
+    last_resigned_round: Unsigned = 0
 
 
 class ReadRetainedStripe(RoundScoped, frozen=True, tag="read_retained_stripe"):

@@ -31,6 +31,8 @@ TABLE_HEDGE_SECONDS = 0.3
 # Six of the largest stripes fit with their padding, so a worker's usual share is one request (journal/2543).
 MAX_WINDOW_BYTES, MAX_REQUEST_BYTES = 13 * 10**6, 2**23
 WINDOWS_IN_FLIGHT = 4
+# Above the load of any other holder, and below the cost of one that has failed.
+AVOIDED_COST = 20.0
 
 
 def get_endpoints(config: Config, holders: Sequence[int | None]) -> tuple[Endpoint | None, ...]:
@@ -52,7 +54,7 @@ class BlobSource:
     While it `is_uploading`, the caller adds holders, and reads wait for them. A request may then precede its
     shard, so a holder that fails is asked once more afterwards. `table` is kept once read.
     `failed_shards` has the indexes whose errors have made a read fail. `spare_sources` are asked only once
-    the holders that have not failed are too few.
+    the holders that have not failed are too few, and `avoided_peers` only in place of a late or failed one.
     """
 
     blob: Blob
@@ -63,6 +65,7 @@ class BlobSource:
     table_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     failed_shards: set[int] = field(default_factory=set)
     spare_sources: Sequence[Source] = ()
+    avoided_peers: Sequence[Endpoint] = ()
 
     def is_holder(self, source: Source) -> bool:
         return source not in self.spare_sources or source.peer == self.holders[source.part]
@@ -181,6 +184,7 @@ class ShardReader:
             lambda: blob_source.is_uploading,
             get_traffic_class=self.get_traffic_class,
             is_withdrawn=is_withdrawn,
+            get_cost=lambda source: AVOIDED_COST if source.peer in blob_source.avoided_peers else 1.0,
             admit=lambda source: self.admit_read(source, size),
         )
         results = await self.run_transfers(job, read_source, record_error)

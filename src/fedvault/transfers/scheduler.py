@@ -94,6 +94,8 @@ class Job:
     # The peer has some of the bytes already, so the duration is no sample.
     is_resumed: Callable[[Source], bool] = lambda _: False
     admit: Callable[[Source], float] = lambda _: 0.0
+    # A factor of a source's `cost` that may change while the job runs.
+    get_cost: Callable[[Source], float] = lambda _: 1.0
     tried: set[Source] = field(default_factory=set)
     running: dict[Source, Transfer] = field(default_factory=dict)
     completed: set[int] = field(default_factory=set)
@@ -384,7 +386,7 @@ class Scheduler:
 
         def estimate_duration(source: Source) -> float:
             load = len(queue.transfers) if (queue := self._queues.get(source.peer)) else 0
-            return source.cost * self.health.get_cost(source.peer, now) * (1 + load)
+            return source.cost * job.get_cost(source) * self.health.get_cost(source.peer, now) * (1 + load)
 
         sources = (
             item for item in job.list_sources(job) if item.part not in covered and item not in job.tried

@@ -23,11 +23,13 @@ from fedvault.aggregation.partitions import Machine
 from fedvault.coordination import jobs, standbys
 from fedvault.coordination.coordinator import Coordinator
 from fedvault.coordination.inputs import FIRST_STANDBY_PRIORITY, InputTable
+from fedvault.coordination.resignations import Resignations
 from fedvault.errors import UnavailableError
 from fedvault.formats.aggregator_requests import InputMeasurement
 from fedvault.formats.blobs import Code
 from fedvault.formats.masking import PROJECTION_BYTES
 from fedvault.ledger.storage.placement import rank_nodes, rank_update_nodes, select_nodes
+from fedvault.remote.shard_reader import AVOIDED_COST
 from fedvault.remote.transfers import TIMER_RESOLUTION_SECONDS, Transfers
 from fedvault.runtime.tasks import gather_all, open_task_group, wait_at_most
 from fedvault.services.aggregator.worker_reads import EARLY_HEDGE_DELAY_SECONDS, split_runs
@@ -53,7 +55,8 @@ class Case:
     """With `failure`, a region's servers are "killed" or "cut" off when the last update commits.
 
     The defaults are the product's. A `backlog_fraction` of 1 makes the first standby always read
-    ahead, and with a `lag_fraction` above 1, no machine lags.
+    ahead, and with a `lag_fraction` above 1, no machine lags. With `has_resignations`, the slow machines have
+    resigned in an earlier round.
     """
 
     spread_seconds: float = 0.0
@@ -64,6 +67,7 @@ class Case:
     lag_fraction: float = standbys.MIN_LAG_FRACTION
     lag_factor: float = standbys.MIN_LAG_FACTOR
     selects_sources: bool = True
+    has_resignations: bool = False
     seed: int = 0
 
 
@@ -118,7 +122,11 @@ class Aggregator:
         self._simulation, self._host = simulation, host
         name, consortium = simulation.names[host], simulation.consortium
         self.coordinator = Coordinator(
-            consortium.genesis, get_key(name, "aggregator"), Machine(name, 0), simulation.ledger.head
+            consortium.genesis,
+            get_key(name, "aggregator"),
+            Machine(name, 0),
+            simulation.ledger.head,
+            Resignations(dict(simulation.last_resigned_rounds)),
         )
         self.coordinator.inputs = InputTable(CODE.data_shards * CHUNK_BYTES)
         self.downloads = Transfers(
@@ -128,6 +136,12 @@ class Aggregator:
         self._tasks, self._priorities, self._transfer_jobs = {}, {}, set()
         self._hedge_delay = simulation.case.hedge_delay
 
+    def _is_avoided(self, source):
+        host = self._simulation.hosts[source.peer]
+        return (
+            host != self._host and Machine(self._simulation.names[host], 0) in self.coordinator.view.resigned
+        )
+
     def _list_sources(self, update, _):
         hosts, sources = self._simulation.hosts, [Source(*item) for item in update.holders.items()]
         if not self._simulation.case.selects_sources:
@@ -135,6 +149,9 @@ class Aggregator:
         first = next((item.part for item in sources if hosts[item.peer] == self._host), self._host)
         is_avoided = not update.is_certified and update.sender != self._host
         sources = (item for item in sources if not (is_avoided and hosts[item.peer] == update.sender))
+        sources = list(sources)
+        for item in [item for item in sources if self._is_avoided(item)][: 2 * (not update.is_certified)]:
+            sources.remove(item)
         return sorted(sources, key=lambda item: (item.part - first) % CODE.shard_count)
 
     async def _read_run(self, job, slices):
@@ -146,6 +163,7 @@ class Aggregator:
             get_priority=lambda: self._priorities[job],
             expects_sources=lambda: not update.is_certified,
             wait_seconds=self._hedge_delay,
+            get_cost=lambda source: AVOIDED_COST if self._is_avoided(source) else 1,
             get_traffic_class=lambda: TrafficClass(2 * (self._priorities[job] >= FIRST_STANDBY_PRIORITY)),
         )
         self._transfer_jobs.add(transfer_job)
@@ -241,6 +259,9 @@ class Simulation:
         }
         slow_hosts = self._generator.sample(range(MEMBER_COUNT), SLOW_COUNT)
         self.slowness = [SLOW_FACTOR if host in slow_hosts else 1 for host in range(MEMBER_COUNT)]
+        self.last_resigned_rounds = {
+            Machine(self.names[host], 0): 1 for host in slow_hosts if case.has_resignations
+        }
         self.links = Links([LINK_MBIT / item for item in self.slowness], 0.0001, case.seed)
         self.updates, self.failed_hosts, self.read_bytes, self.standby_bytes = {}, (), 0, 0
         self.aggregators = [Aggregator(self, host) for host in range(MEMBER_COUNT)]
@@ -329,6 +350,8 @@ CASES = {
     "burst": {},
     "burst-earlier": _EARLIER,
     **{f"burst-earlier-{key}": {key: value} for key, value in _EARLIER.items()},
+    "burst-resigned": {"has_resignations": True},
+    "burst-resigned-killed": {"has_resignations": True, "failure": "killed"},
     "burst-any-lag": {"lag_factor": 1},
     "burst-killed": {"failure": "killed"},
     "burst-killed-earlier": {"failure": "killed", **_EARLIER},

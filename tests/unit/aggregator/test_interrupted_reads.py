@@ -226,3 +226,21 @@ async def test_reader_prefers_its_own_shard_and_avoids_that_of_a_sender_that_is_
     update.reader.set_holders(update.statement, holders, is_uploading=is_uploading)
     assert (await update.measure_update(update.create_job(False))).verdict is None
     assert {item.shard_index for item in update.requests if item.stripe_count} == expected_shards
+
+
+@pytest.mark.parametrize(("silent_shard", "expected_shards"), [(None, {0, 2}), (2, {0, 1, 2})])
+def test_node_of_a_resigned_machine_is_asked_only_in_place_of_another(
+    monkeypatch, tmp_path, silent_shard, expected_shards
+):
+    monkeypatch.setattr(worker_reads, "Transfers", partial(Transfers, read_clock=read_loop_time))
+
+    async def list_requested_shards():
+        update = StoredUpdate(monkeypatch, tmp_path)
+        members, update.silent_shard = update.view.config.members[:3], silent_shard
+        update.reader.avoid_members([Machine(members[1].name, 0)])
+        holders = [member.storage_nodes[0].node_id for member in members]
+        update.reader.set_holders(update.statement, holders, is_uploading=False)
+        assert (await update.measure_update(update.create_job(False))).verdict is None
+        return {item.shard_index for item in update.requests if item.stripe_count}
+
+    assert run_in_virtual_time(list_requested_shards())[0] == expected_shards

@@ -62,7 +62,12 @@ class BlobRead:
     def _create_state(self, priority: int) -> ReadState:
         source = self._source
         return ReadState(
-            source.holders, source.spare_sources, source.first_shard, source.is_uploading, priority
+            source.holders,
+            source.spare_sources,
+            source.first_shard,
+            source.is_uploading,
+            priority,
+            source.avoided_peers,
         )
 
     @property

@@ -2,11 +2,12 @@
 
 import asyncio
 import time
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from zlib import crc32
 
+from fedvault.aggregation.partitions import Machine
 from fedvault.coordination.jobs import ReadInput
 from fedvault.coordination.measurements import combine_measurements
 from fedvault.coordination.view import RoundView
@@ -61,6 +62,11 @@ class InputReader:
         self._context, self._workers = context, workers
         self._updates: dict[Statement, _Update] = {}
         self._starting_batches: dict[Hashable, _Batch] = {}
+        self._avoided_members: set[str] = set()
+
+    def avoid_members(self, resigned: Iterable[Machine]) -> None:
+        """Prefer other holders of later updates. A member's nodes usually share its aggregator's machine."""
+        self._avoided_members = {machine.organization for machine in resigned}
 
     def close(self) -> None:
         self._updates.clear()
@@ -73,6 +79,11 @@ class InputReader:
         if is_uploading and statement.member in owners and statement.member != reader:
             # The upload fills the sender's link.
             endpoints[owners.index(statement.member)] = None
+        avoided = [index for index, name in enumerate(owners) if name in self._avoided_members - {reader}]
+        update.source.avoided_peers = [peer for index in avoided if (peer := endpoints[index])]
+        # A read asks each holder of an incomplete list. Those that remain include a spare one.
+        for index in avoided[: max(statement.blob.header.code.parity_shards - 2, 0)] if is_uploading else ():
+            endpoints[index] = None
         # An own shard uses no link. Without one, the readers of an update start at different holders.
         update.source.first_shard = owners.index(reader) if reader in owners else crc32(reader.encode())
         update.source.holders = endpoints

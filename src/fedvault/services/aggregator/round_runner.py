@@ -13,6 +13,7 @@ from fedvault.aggregation.partitions import Machine
 from fedvault.aggregation.rules import compute_divisor
 from fedvault.coordination import jobs
 from fedvault.coordination.coordinator import Coordinator
+from fedvault.coordination.resignations import Resignations
 from fedvault.coordination.standbys import is_in_tail
 from fedvault.errors import FedvaultError, IntegrityError, UnavailableError
 from fedvault.formats.aggregator_requests import RoundReport
@@ -60,10 +61,11 @@ class RoundRunner:
         known_slices: Mapping[int, ModelSlice],
         progress: ConditionWaiters,
         known_table: bytes = b"",
+        resignations: Resignations | None = None,
     ) -> None:
         genesis, parent = context.home.genesis, head.state.round.parent
         self._context, self._progress = context, progress
-        self.coordinator = Coordinator(genesis, context.key, context.machine, head)
+        self.coordinator = Coordinator(genesis, context.key, context.machine, head, resignations)
         self.workspace = RoundWorkers(context.workers, self.coordinator.view)
         self._parent = ParentLoader(
             context, parent.round_number if parent else None, known_slices, self.workspace, known_table
@@ -285,6 +287,9 @@ class RoundRunner:
     def _poll_coordinator(self, group: asyncio.TaskGroup) -> float:
         """Return the time of the next poll."""
         effects, previous = self.coordinator.poll(time.monotonic()), self._tasks
+        self._inputs.avoid_members(resigned := self.coordinator.view.resigned)
+        if self._context.machine in resigned:
+            self._log_once("this machine was too slow, so standbys aggregate its slices")
         for machine, report in effects.reports:
             self._context.pool.notify(machine.get_endpoint(self.coordinator.view.config), report)
         self._tasks = {}

@@ -6,6 +6,7 @@ from contextlib import suppress
 from typing import TypeAlias
 
 from fedvault.coordination.coordinator import Coordinator
+from fedvault.coordination.resignations import Resignations
 from fedvault.errors import FedvaultError, RefusedError
 from fedvault.formats.aggregator_requests import ReadRetainedStripe, RoundReport
 from fedvault.formats.config import Identity
@@ -42,7 +43,7 @@ class TaskService:
         self.context = context
         # The current round and the one before it, whose model members may still be reading.
         self.runners: dict[int, RoundRunner] = {}
-        self._progress = ConditionWaiters()
+        self._progress, self.resignations = ConditionWaiters(), Resignations()
         self._models = ModelServer(context, self.runners, self._progress)
         self._stripes = StripeServer(context.ledger, self.runners)
 
@@ -105,7 +106,12 @@ class TaskService:
         table = next((runner.coordinator.model_table for runner in self.runners.values()), None)
         while head.state.round.number == round_number:
             runner = self.runners[round_number] = RoundRunner(
-                self.context, head, known_slices, self._progress, table.hashes if table else b""
+                self.context,
+                head,
+                known_slices,
+                self._progress,
+                table.hashes if table else b"",
+                self.resignations,
             )
             try:
                 head = await self._run_until_round_end(runner, head)

@@ -58,6 +58,7 @@ class ReadState(NamedTuple):
     first_shard: int
     is_uploading: bool
     priority: int
+    avoided_peers: Sequence[Endpoint] = ()
 
 
 class ReadOutcome(NamedTuple):
@@ -187,7 +188,7 @@ class ReadingWorkspace(Workspace):
         if read_id in self._reads:
             reader, source = self._reads[read_id]
             source.holders, source.spare_sources, source.first_shard, source.is_uploading = state[:4]
-            reader.priority = state.priority
+            reader.priority, source.avoided_peers = state.priority, state.avoided_peers
             self._worker.downloads.request_poll()
 
     def set_table(self, read_id: int, table: VerifiedTable) -> None:

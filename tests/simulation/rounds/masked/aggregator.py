@@ -89,6 +89,8 @@ class Aggregator:
             SimpleNamespace(load_model=lambda config: asyncio.sleep(0, simulation.initial_payload)),
         )
         self._service, self._task = TaskService(self._context), None
+        if list(simulation.genesis.config.aggregators).index(name) in simulation.scenario.resigned:
+            self._service.resignations.last_rounds[Machine(name, 0)] = simulation.scenario.round_count
 
     def _notify_peer(self, endpoint, message):
         if isinstance(message, RoundReport):

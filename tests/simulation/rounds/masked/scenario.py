@@ -43,6 +43,8 @@ class Scenario:
     report_loss_rate: float = 0.0
     failure: str | None = None
     arrival_seconds: tuple = (0.0, 3.0)
+    # The aggregators that have resigned whenever they start.
+    resigned: tuple = ()
 
 
 def generate_scenario(seed):

@@ -1,5 +1,8 @@
 """Masked rounds on the production driver: generated scenarios, each kind of liar, and planted bugs."""
 
+import random
+from dataclasses import replace
+
 import pytest
 
 from fedvault.coordination import board, outbox, unmasking
@@ -37,6 +40,18 @@ def run_scenario(scenario, seed=0):
 @pytest.mark.parametrize("seed", range(8))
 def test_generated_masked_rounds_are_safe_and_finish(seed):
     run_scenario(generate_scenario(seed), seed)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_generated_rounds_finish_with_any_number_of_resigned_aggregators(seed):
+    scenario = generate_scenario(seed)
+    resigned = random.Random(seed).sample(range(scenario.member_count), 1 + seed % 7)
+    run_scenario(replace(scenario, resigned=tuple(resigned)), seed)
+
+
+@pytest.mark.parametrize("kind", ["down", "false_projections", "wrong_sum"])
+def test_resigned_aggregator_works_if_two_others_are_faulty(kind):
+    run_scenario(Scenario(5, 1, 1, aggregators={0: kind, 1: kind}, resigned=(2,)))
 
 
 @pytest.mark.parametrize("kind", TRAINER_KINDS)

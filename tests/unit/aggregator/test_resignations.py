@@ -1,0 +1,115 @@
+"""When a slow machine leaves its partitions to the standbys, and what the other machines then do."""
+
+import pytest
+
+from fedvault.aggregation.partitions import Machine
+from fedvault.coordination import jobs
+from fedvault.coordination.coordinator import Coordinator
+from fedvault.coordination.inputs import CERTIFIED_PRIORITY
+from fedvault.coordination.resignations import RESIGNED_ROUND_COUNT, Resignations
+from fedvault.coordination.standbys import SLACK_SECONDS
+from fedvault.formats.aggregator_requests import RoundReport
+from tests.support.consortium import get_key
+from tests.support.coordinated_round import MEASUREMENT, Round
+
+TRAINER_COUNT, AGGREGATOR_COUNT = 20, 16
+
+
+@pytest.fixture(scope="module")
+def current():
+    """An open round that lacks one update."""
+    return Round(TRAINER_COUNT, 1, AGGREGATOR_COUNT, slice_count=AGGREGATOR_COUNT, privacy="masked")
+
+
+def create_coordinator(current, machine, last_rounds=(), measured_count=0):
+    key, resignations = get_key(machine.organization, "aggregator"), Resignations(dict(last_rounds))
+    coordinator = Coordinator(current.consortium.genesis, key, machine, current.ledger.head, resignations)
+    statements = [item.signed.statement for item in current.updates.values()]
+    for statement in statements:
+        coordinator.inputs.add_certified(statement)
+    for partition in coordinator.view.active_partitions:
+        for statement in statements[:measured_count]:
+            job = jobs.ReadInput(statement, partition.slices, 0, False)
+            coordinator.inputs.add_measurement(job, MEASUREMENT)
+    return coordinator
+
+
+def report_counts(coordinator, *counts, high_count=None):
+    """Each neighbor reports `counts`. With a `high_count`, only that many report more than the first."""
+    view = coordinator.view
+    for index, machine in enumerate(sorted(view.neighbors - view.resigned - {view.machine})):
+        for count in counts if high_count is None or index < high_count else counts[:1]:
+            coordinator.add_report(machine, RoundReport(view.round.round_id, 0, (), measured_count=count))
+
+
+def list_active_reads(effects):
+    reads = (job for job in effects.jobs if isinstance(job, jobs.ReadInput))
+    return {job.slices for job in reads if job.priority == CERTIFIED_PRIORITY}
+
+
+@pytest.mark.parametrize(
+    ("own_count", "counts", "high_count", "is_resigned"),
+    [
+        (4, (0, 14), None, True),
+        (5, (0, 14), None, False),
+        (0, (14, 15), None, False),
+        (0, (0, 19), 4, False),
+    ],
+    ids=["slow", "short_lag", "restarted", "half_of_the_neighbors"],
+)
+def test_machine_resigns_only_far_behind_its_median_neighbor(
+    current, own_count, counts, high_count, is_resigned
+):
+    coordinator = create_coordinator(current, current.committee[0], measured_count=own_count)
+    report_counts(coordinator, *counts, high_count=high_count)
+    assert list_active_reads(coordinator.poll(0)) and not coordinator.view.resigned
+    coordinator.poll(SLACK_SECONDS)
+    assert bool(coordinator.view.resigned) == is_resigned
+
+
+def test_resigned_machine_stops_reading_and_its_standby_becomes_active(current):
+    slow = create_coordinator(current, current.committee[0])
+    report_counts(slow, 0, 14)
+    slow.poll(0)
+    effects = slow.poll(SLACK_SECONDS)
+    assert not list_active_reads(effects)
+    reports = dict(effects.reports)
+    assert len(reports) == AGGREGATOR_COUNT - 1
+    assert {item.last_resigned_round for item in reports.values()} == {1 + RESIGNED_ROUND_COUNT}
+    standby = create_coordinator(current, current.committee[3], measured_count=TRAINER_COUNT)
+    report_counts(standby, 0)
+    assert not list_active_reads(standby.poll(0))
+    standby.add_report(slow.view.machine, reports[standby.view.machine])
+    assert list_active_reads(standby.poll(0)) == {standby.view.partitions[0].slices}
+
+
+@pytest.mark.parametrize(("last_round", "is_resigned"), [(0, False), (1, True)])
+def test_resignation_from_an_earlier_round_lasts_until_its_last_round(current, last_round, is_resigned):
+    coordinator = create_coordinator(current, current.committee[0], {current.committee[0]: last_round})
+    assert bool(list_active_reads(coordinator.poll(0))) != is_resigned
+
+
+def test_replacement_does_not_resign_for_its_added_partition(current):
+    """It has read 12 inputs of its own three partitions when it gets the fourth."""
+    standby = create_coordinator(current, current.committee[3], measured_count=12)
+    report_counts(standby, 0, 14)
+    standby.add_report(current.committee[0], RoundReport(1, 0, (), last_resigned_round=1))
+    for now in (0, SLACK_SECONDS, 2 * SLACK_SECONDS):
+        standby.poll(now)
+    assert standby.view.resigned == {current.committee[0]} and len(standby.view.active_partitions) == 4
+
+
+def test_machine_does_not_resign_from_a_committee_without_a_further_standby(current):
+    slow = create_coordinator(current, current.committee[0], dict.fromkeys(current.committee[3:], 1))
+    report_counts(slow, 0, 19)
+    for now in (0, SLACK_SECONDS):
+        slow.poll(now)
+    assert slow.view.resigned == set(current.committee[3:])
+
+
+def test_report_of_an_unknown_machine_is_no_resignation(current):
+    coordinator = create_coordinator(current, current.committee[0])
+    sender = Machine(current.committee[1].organization, 7)
+    coordinator.add_report(sender, RoundReport(1, 7, (), last_resigned_round=1))
+    coordinator.poll(0)
+    assert not coordinator.view.resigned
