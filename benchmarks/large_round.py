@@ -134,7 +134,7 @@ def main():
     parser.add_argument("megabytes", type=int, nargs="+")
     parser.add_argument("--privacy", choices=["masked", "plaintext"], default="masked")
     parser.add_argument("--workers", default="8", help="of each aggregator, whatever the host's cores")
-    parser.add_argument("--aggregators", type=int, default=4, help="each needs 7 times the size on its disk")
+    parser.add_argument("--aggregators", type=int, default=4, help="each needs 9 times the size on its disk")
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--server-directory", help="for the servers' data; default: $TMPDIR")
     parser.add_argument("--local-nodes", type=int, default=0, help="storage nodes that stay in $TMPDIR")

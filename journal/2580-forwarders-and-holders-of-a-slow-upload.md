@@ -10,7 +10,7 @@ Revises [2342](2342-nodes-add-the-parity.md). A trainer of the large consortium 
 | A holder that was down, or 1 s late at the start, got its shard directly at the end | 5.4 s for each | It is replaced beside the first windows |
 | A holder died or restarted during the upload | 5.4 s | The forwarder names it, and the trainer asks it. The replacement lacks only the earlier stripes. |
 | One hedge made a forwarder the last choice for good | The holders then forwarded, with one more crossing | 5 s, doubled each time |
-| Six windows of 2 MB waited for the holders' replies | The link idled if those took over 0.8 s | Twelve windows |
+| Six windows of 2 MB waited for the holders' replies | The link idled if those took over 0.8 s | Twelve windows, and [later](2583-a-large-upload-on-a-busy-host.md) 24 |
 
 A forwarder can name a correct holder, so that only makes the trainer send the table again, at most four times for a shard.
 

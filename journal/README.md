@@ -116,6 +116,9 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2544 Slow machines resign](2544-slow-machines-resign.md) | A machine at half speed becomes the last standby for five rounds, and readers avoid its member's nodes. | Holds |
 | [2580 Forwarders and holders of a slow upload](2580-forwarders-and-holders-of-a-slow-upload.md) | Each gateway's own nodes forward, and a failed holder is replaced during the upload. | Holds |
 | [2581 The first shards end first](2581-the-first-shards-end-first.md) | An upload is bound by its link. The last three shards wait, so readers get theirs earlier. | Holds |
+| [2582 The rate of a very slow link](2582-the-rate-of-a-very-slow-link.md) | Completed transfers measure it, so waiting ones are not duplicated. | Holds |
+| [2583 A large upload on a busy host](2583-a-large-upload-on-a-busy-host.md) | Large shards start at once, and the checks of the values run beside them. | Holds |
+| [2584 A client's writes, and a round of 2 GB](2584-a-clients-writes-and-a-round-of-2-gb.md) | The outbox and the model's copy cost no time here. No process needs 1 GB. | Holds |
 | [2620 Trainers check their parent](2620-trainers-check-their-parent.md) | A trainer recomputes a masked model that is disputed or has moved too far, and submits nothing on a wrong one. | Holds |
 | [2621 Dither](2621-dither.md) | A sender adds noise to 16-bit values and to Adam's first step, so that no sum separates them. | Holds |
 | [2622 Concentrated changes](2622-concentrated-changes.md) | A client refuses a change whose 256 largest values leave under a quarter of its norm. | Holds |

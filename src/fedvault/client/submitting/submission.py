@@ -276,7 +276,7 @@ class Submission:
         return await _write_to_home(partial(self._outbox.add_update, header, update.payload))
 
     async def sign_update(self) -> SignedUpdate | None:
-        """Run the checks, and sign the upload authorization. Return None if the step must be repeated.
+        """Run the first checks, and sign the upload authorization. Return None if the step must be repeated.
 
         A node takes only a few uncertified shards of a member, and cannot release one, because its sender
         could still certify it. So the home uploads only the update of the round's outbox file.
