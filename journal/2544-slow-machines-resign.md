@@ -40,6 +40,11 @@ Five of its 40 links are 1.6 times slower, which is too little to resign. So the
 **The last upload ends 2 to 3 s earlier, but the decision barely does.** The model's other links are nearly full, so the standbys, with a third more, are now last. The measured hosts had more
 room: their median aggregator ended 0.8 to 1.4 s before the last in a jumbo burst. The gain on separate machines was not measured for this entry.
 
+## Emulated links
+
+18 members sent 5 MB each, and one had a tenth of the others' download rate. Only that machine resigned, in the first burst, and every model was right. Its three standbys then read four partitions.
+It computed nothing, so it found the attestations overdue 0.5 s after each decision, and filled its link with reads during its member's download. Its timeout now includes twice a takeover's time.
+
 ## Not built
 
 | Option | Why not |

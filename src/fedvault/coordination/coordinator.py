@@ -33,7 +33,7 @@ from fedvault.coordination.inputs import InputTable, compute_reading_limit
 from fedvault.coordination.outbox import Outbox
 from fedvault.coordination.previews import PreviewStore
 from fedvault.coordination.resignations import RESIGNED_ROUND_COUNT, Resignations
-from fedvault.coordination.standbys import StandbyPolicy, is_catching_up
+from fedvault.coordination.standbys import StandbyPolicy, compute_takeover_seconds, is_catching_up
 from fedvault.coordination.sums import RunningSum
 from fedvault.coordination.timers import Timers
 from fedvault.coordination.unmasking import Unmasking
@@ -368,10 +368,18 @@ class Coordinator:
         return self._compute_jobs[slices]
 
     def _is_attestation_overdue(self, timers: Timers) -> bool:
-        """The first call marks the time from which this machine could compute."""
+        """The first call marks the time from which this machine could compute.
+
+        A resigned machine has no time of its own, and would fill its link during its member's download. It
+        waits as if it had read a partition.
+        """
         if self._decision_time is None:
             self._decision_time = timers.now
         own_seconds = max(self._last_result_time - self._decision_time, 0.0)
+        if (view := self.view).machine in view.resigned:
+            own_seconds = max(
+                compute_takeover_seconds(view, self.inputs, item) for item in view.own_partitions
+            )
         return not any(map(self._select_compute_job, self.view.own_partitions)) and timers.has_reached(
             self._decision_time + 2 * own_seconds + ATTESTATION_SLACK_SECONDS
         )

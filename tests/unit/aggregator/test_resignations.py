@@ -113,3 +113,28 @@ def test_report_of_an_unknown_machine_is_no_resignation(current):
     coordinator.add_report(sender, RoundReport(1, 7, (), last_resigned_round=1))
     coordinator.poll(0)
     assert not coordinator.view.resigned
+
+
+def test_resigned_machine_waits_for_the_attestations_as_if_it_had_read_a_partition():
+    """The others have signed their measurements, and attest nothing. A partition's inputs take 1 s."""
+    current = Round(5, privacy="masked")
+    resigned = current.committee[0]
+    current.coordinators = {
+        item: create_coordinator(current, item, {resigned: 1}) for item in current.committee
+    }
+    for coordinator in map(current.coordinators.get, current.committee[1:4]):
+        for update in current.updates.values():
+            statement, slices = update.signed.statement, coordinator.view.partitions[0].slices
+            coordinator.inputs.add_measurement(jobs.ReadInput(statement, slices, 0, False), MEASUREMENT)
+            coordinator.inputs.add_projection(statement, slices, statement.masking.projection)
+    current.is_stalled = lambda machine, job: isinstance(job, jobs.ReadInput | jobs.ComputePartition)
+    current.close()
+    current.run(1)
+    coordinator = current.coordinators[resigned]
+    assert coordinator.is_decided
+    coordinator.view.slice_bytes = 125 * 10**6 // 5
+    coordinator.unmasking.seeds = b""
+    has_reads = [
+        any(isinstance(job, jobs.ReadInput) for job in coordinator.poll(now).jobs) for now in (10, 12.4, 12.5)
+    ]
+    assert has_reads == [False, False, True]
