@@ -20,6 +20,10 @@ A machine resigns if its count has grown by at most half of its median neighbor'
 For that round and the next four, it is the last standby of its committees. So the first standby is active from the start, and the second takes over the first one's role. Readers ask its member's
 nodes only in place of others.
 
+With spread arrivals no machine lags, but two slow hosts shared a committee, computed for 0.3 to 0.4 s instead of 0.05, and delayed two of three jumbo attestations by 0.2 s. So a machine also resigns if
+its first partition takes 0.25 s, and twice as long as half of its neighbors'. Applied to the logs, that selects those two hosts, and 5 hosts in 14 stock rounds. A limit of 0.2 s would select 11.
+Both rules need 16 trainers.
+
 | Question | Answer |
 | --- | --- |
 | What does a liar gain? | It reports only its own resignation, which is no worse than being down. Two false counts move no median of five or more. |

@@ -33,6 +33,7 @@ from fedvault.coordination.inputs import InputTable, compute_reading_limit
 from fedvault.coordination.outbox import Outbox
 from fedvault.coordination.previews import PreviewStore
 from fedvault.coordination.resignations import RESIGNED_ROUND_COUNT, Resignations
+from fedvault.coordination.slowness import SlownessDetector
 from fedvault.coordination.standbys import StandbyPolicy, compute_takeover_seconds, is_catching_up
 from fedvault.coordination.sums import RunningSum
 from fedvault.coordination.timers import Timers
@@ -103,7 +104,7 @@ class Coordinator:
         )
         self.inputs = InputTable(self.view.slice_bytes, compute_reading_limit(self.view.round_config))
         self.board, self._outbox = ReportBoard(self.view), Outbox()
-        self._standbys, self._previews = StandbyPolicy(), PreviewStore()
+        self._standbys, self._slowness, self._previews = StandbyPolicy(), SlownessDetector(), PreviewStore()
         # The ledger's decision or, before there is one, the candidate for the current inputs.
         self._decision: Manifest | None = None
         self._decision_digest, self._has_model = b"", False
@@ -445,10 +446,18 @@ class Coordinator:
         elif (hashes := self.board.assemble_table()) and self._is_sum_within_limit():
             yield jobs.DescribeModel(hashes)
 
+    def _has_slow_computation(self, timers: Timers) -> bool:
+        if not self.view.is_masked or self._rows or not any(self._compute_jobs.values()):
+            return False
+        tallies = map(self.board.get_tally, self.view.own_partitions)
+        attesters = {name for tally in tallies for name in tally.model.attestations}
+        return self._slowness.has_slow_computation(self.view, attesters, timers)
+
     def _apply_resignations(self, timers: Timers) -> None:
         view = self.view
         if view.is_masked and view.own_partitions:
-            if self._standbys.is_resignation_due(view, timers):
+            gains = self._standbys.list_gains(view)
+            if self._slowness.has_slow_reads(view, gains, timers) or self._has_slow_computation(timers):
                 self._resignations.last_rounds[view.machine] = view.round.number + RESIGNED_ROUND_COUNT
             if self._resignations.list_machines(view.round.number) != view.resigned:
                 self.set_head(view.head)
@@ -486,6 +495,8 @@ class Coordinator:
             required += self._list_decision_jobs()
         required += self._list_projection_jobs(timers)
         work = [job for job in (*self._list_arithmetic_jobs(), *self._list_read_jobs(pending, timers)) if job]
+        # This marks the start of the first computation.
+        self._has_slow_computation(timers)
         return Effects(required + work, reports, timers.deadline)
 
     def iterate_evidence(self) -> Iterator[Record]:

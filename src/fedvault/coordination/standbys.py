@@ -9,7 +9,6 @@ standby reads, and not in a burst, which fills the links, unless an active machi
 """
 
 import math
-import statistics
 from collections import Counter
 from collections.abc import Collection, Mapping
 
@@ -44,9 +43,6 @@ MIN_LAG_FRACTION = 1 / 4
 # If a whole takeover lasts at most MAX_BACKLOG_SECONDS, it can wait for the close. The threshold's count must
 # then also be this multiple of the machine's.
 MIN_LAG_FACTOR = 4
-# A machine resigns if it has gained at most half as much as its median neighbor for SLACK_SECONDS, and lacks
-# this many inputs: a quarter of the trainers' with long takeovers, and otherwise half.
-MIN_RESIGNATION_LAG = 8
 
 
 def _compute_transfer_seconds(view: RoundView, slice_count: int) -> float:
@@ -58,7 +54,7 @@ def compute_takeover_seconds(view: RoundView, inputs: InputTable, partition: Par
     return _compute_transfer_seconds(view, inputs.count_unread(partition.slices) * len(partition.slices))
 
 
-def _has_long_takeovers(view: RoundView) -> bool:
+def has_long_takeovers(view: RoundView) -> bool:
     slice_count = len(view.round_config.trainers) * max(len(item.slices) for item in view.own_partitions)
     return _compute_transfer_seconds(view, slice_count) > MAX_BACKLOG_SECONDS
 
@@ -119,7 +115,7 @@ class StandbyPolicy:
         self._gains: dict[Machine, tuple[int, float]] = {}
         # The partitions whose takeover has begun since the timeout.
         self._takeovers: set[range] = set()
-        self._final_time = self._progress_time = self._idle_time = self._slow_time = math.inf
+        self._final_time = self._progress_time = self._idle_time = math.inf
         self._progress, self._progress_counts = (False, -1), dict[Machine, int]()
         self.is_timed_out = False
         # The organizations that have measured the current inputs in some partition. The coordinator sets it.
@@ -161,7 +157,7 @@ class StandbyPolicy:
         step, counts = self._get_step(view), {item: self.get_count(item) for item in view.active_neighbors}
         min_lag = max(MIN_LAG_FRACTION * len(view.round_config.trainers), 2 * step + 1)
         reference = min(_compute_reference(view, counts, view.machine), len(view.members))
-        is_long = _has_long_takeovers(view)
+        is_long = has_long_takeovers(view)
         for machine, count in counts.items():
             if is_long and reference - count >= min_lag / 2:
                 self._loaded_machines.add(machine)
@@ -172,31 +168,12 @@ class StandbyPolicy:
             elif lag <= step:
                 self._lag_times.pop(machine, None)
 
-    def _is_too_slow(self, view: RoundView) -> bool:
-        """Gains start at the first counts that this process has seen, so its restart is no lag.
-
-        Each of its committees must keep the threshold of other machines. Two liars are no median.
-        """
-        others = {item.organization: item for item in sorted(view.active_neighbors & self._counts.keys())}
-        others.pop(view.machine.organization, None)
-        if view.is_final or view.machine in view.resigned or len(others) < 2 * view.threshold - 1:
-            return False
-        gain = statistics.median_low(
-            min(self._counts[item], len(view.members)) - self._window_counts[item] for item in others.values()
-        )
-        fraction = MIN_LAG_FRACTION if _has_long_takeovers(view) else 1 / 2
-        min_lag = max(fraction * len(view.round_config.trainers), MIN_RESIGNATION_LAG, gain / 2)
-        return (
-            gain - self.get_count(view.machine) >= min_lag
-            and bool(view.active_partitions)
-            and all(
-                len(set(item.committee) - view.resigned) > view.threshold for item in view.active_partitions
-            )
-        )
-
-    def is_resignation_due(self, view: RoundView, timers: Timers) -> bool:
-        self._slow_time = min(self._slow_time, timers.now) if self._is_too_slow(view) else math.inf
-        return timers.has_reached(self._slow_time + SLACK_SECONDS)
+    def list_gains(self, view: RoundView) -> dict[Machine, int]:
+        """Return how much each count has grown since this process first saw it, so its restart is no lag."""
+        return {
+            machine: min(count, len(view.members)) - self._window_counts[machine]
+            for machine, count in self._counts.items()
+        } | {view.machine: self.get_count(view.machine)}
 
     def _is_lagging(self, machine: Machine, timers: Timers) -> bool:
         return timers.has_reached(self._lag_times.get(machine, math.inf) + SLACK_SECONDS)

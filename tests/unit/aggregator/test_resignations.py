@@ -8,7 +8,8 @@ from fedvault.coordination.coordinator import Coordinator
 from fedvault.coordination.inputs import CERTIFIED_PRIORITY
 from fedvault.coordination.resignations import RESIGNED_ROUND_COUNT, Resignations
 from fedvault.coordination.standbys import SLACK_SECONDS
-from fedvault.formats.aggregator_requests import RoundReport
+from fedvault.formats.aggregator_requests import PartitionAttestation, PartitionReport, RoundReport
+from fedvault.formats.masking import PROJECTION_BYTES
 from tests.support.consortium import get_key
 from tests.support.coordinated_round import MEASUREMENT, Round
 
@@ -138,3 +139,44 @@ def test_resigned_machine_waits_for_the_attestations_as_if_it_had_read_a_partiti
         any(isinstance(job, jobs.ReadInput) for job in coordinator.poll(now).jobs) for now in (10, 12.4, 12.5)
     ]
     assert has_reads == [False, False, True]
+
+
+@pytest.mark.parametrize(
+    ("attester_count", "attestation_seconds", "own_seconds", "is_resigned"),
+    [(8, 0.05, 0.3, True), (8, 0.05, 0.2, False), (8, 1, 1.9, False), (8, 1, 2.1, True), (4, 0.05, 5, False)],
+    ids=["slow", "short", "under_twice", "over_twice", "half_of_the_neighbors"],
+)
+def test_machine_resigns_if_it_computes_much_longer_than_its_neighbors(
+    attester_count, attestation_seconds, own_seconds, is_resigned
+):
+    current = Round(TRAINER_COUNT, 0, AGGREGATOR_COUNT, slice_count=AGGREGATOR_COUNT, privacy="masked")
+    current.coordinators = {
+        machine: create_coordinator(current, machine, measured_count=TRAINER_COUNT)
+        for machine in current.coordinators[current.committee[0]].view.machines
+    }
+    for coordinator in current.coordinators.values():
+        for partition in coordinator.view.active_partitions:
+            for statement in (item.signed.statement for item in current.updates.values()):
+                projection = (
+                    bytes(PROJECTION_BYTES) if partition.slices.start else statement.masking.projection
+                )
+                coordinator.inputs.add_projection(statement, partition.slices, projection)
+    current.is_stalled = lambda machine, job: isinstance(job, jobs.ReadInput | jobs.ComputePartition)
+    current.close()
+    current.run(1)
+    coordinator = current.coordinators[current.committee[0]]
+    coordinator.unmasking.seeds, view = b"", coordinator.view
+    job = next(item for item in coordinator.poll(10).jobs if isinstance(item, jobs.ComputePartition))
+    for machine in sorted(view.neighbors - {view.machine})[:attester_count]:
+        partitions = tuple(
+            PartitionReport(
+                item.slices.start, item.slices.stop, None, {}, PartitionAttestation(b"1", bytes(64))
+            )
+            for item in view.own_partitions
+        )
+        coordinator.add_report(machine, RoundReport(1, 0, partitions))
+    coordinator.poll(10 + attestation_seconds)
+    coordinator.poll(10 + own_seconds - 0.01)
+    coordinator.add_rows(job, b"1", 10 + own_seconds)
+    coordinator.poll(20)
+    assert (view.machine in coordinator.view.resigned) == is_resigned
