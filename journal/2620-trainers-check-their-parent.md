@@ -30,3 +30,9 @@ and one pass over the parent, of 21 ms for 15M values.
 Until a correct replayer disputes them, the liars can move the model by 1.5 mean norms a round in any direction, and by 3 median norms if a third of the trainers
 declare the largest admitted norm. Lying trainers can do about the same with valid updates, so no check of the sum can remove that.
 A false dispute costs each trainer the round's inputs once, which is 2.4 GB in the main job. If those are erased or lost, training waits for a proposal.
+
+## A test of the first version
+
+A tester found three faults. A replayer that disputed every round made each trainer download the whole history. Now a trainer starts with the newest, also checks that round's exclusions and stored model,
+and ignores a replayer once one of its disputes is wholly false. A member that joined later lacked an old round's key, and refused for ever: it now leaves that round to its trainers.
+And the results were stored by fingerprint alone, so a committee could certify a once-checked model again.

@@ -35,3 +35,6 @@ All of those updates were recognized, and none of 32 ordinary ones of SGD and Ad
 The detection takes 4 ms for 15M values. A dithered update of that size costs 0.13 core seconds more in each of the sender's three passes.
 Two signs with very different weights still separate, as two real values do in part. A model with both 16-bit dtypes gets the narrower noise of `float16` in both.
 Several steps of a sign optimizer are not recognized.
+
+A tester then found three ordinary updates without noise. The integrations add a 16-bit model's change to the unrounded parent, which is now recognized. Weight decay on an embedding table
+outnumbered the rows of Adam's step, so rows now count by their squared steps. With the plan's momentum, both grids start from tensors that the client does not have: that is a known issue.

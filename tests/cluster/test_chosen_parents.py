@@ -73,14 +73,23 @@ def test_descendant_of_a_disputed_wrong_model_is_refused(cluster):
     assert_parent_is_refused(cluster)
 
 
-def test_false_dispute_costs_each_trainer_one_replay(cluster, replay):
+def test_false_disputes_cost_each_trainer_one_replay(cluster, replay):
     for _ in range(3):
         MaskedRound(cluster).finish()
     assert replay.call_count == 0
     auditor = cluster.get_client()
-    for number in (0, 2):
+    for number in range(4):
         auditor.run(sign_result(auditor.session, "default", number, Finding("disputed", "false")), TIMEOUT)
     for _ in range(2):
         MaskedRound(cluster).finish()
     replayed_rounds = [call.args[2].round_number for call in replay.call_args_list]
-    assert replayed_rounds == [0, 2] * len(cluster.members)
+    assert replayed_rounds == [3] * len(cluster.members)
+
+
+def test_false_dispute_of_one_replayer_hides_no_distant_model(cluster):
+    MaskedRound(cluster).finish()
+    auditor = cluster.get_client()
+    auditor.run(sign_result(auditor.session, "default", 1, Finding("disputed", "false")), TIMEOUT)
+    certify_wrong_model(cluster, faulty_aggregators.attest_wrong_sum)
+    with pytest.raises(RefusedError, match="on model 2 or a descendant"):
+        MaskedRound(cluster).submit_updates([MEMBER])

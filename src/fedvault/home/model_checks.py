@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from fedvault.errors import FedvaultError
 from fedvault.formats.encoding import Digest, Struct, Unsigned, decode_typed, encode
+from fedvault.formats.state import ModelReference
 from fedvault.home.directory import Home
 from fedvault.runtime.files import create_directory, write_cache_file
 
@@ -12,12 +13,12 @@ from fedvault.runtime.files import create_directory, write_cache_file
 class ModelChecks(Struct, frozen=True):
     """`parent_sketches` have the secret `sketch_key`, each with a round that started from that parent.
 
-    `replayed_models` are the fingerprints of the models that the home has recomputed.
+    `replayed_models` are right, each with whether the rest of its round is right too.
     """
 
     sketch_key: Digest
     parent_sketches: tuple[tuple[Unsigned, bytes], ...] = ()
-    replayed_models: tuple[Digest, ...] = ()
+    replayed_models: tuple[tuple[ModelReference, bool], ...] = ()
 
 
 class ModelCheckFile:

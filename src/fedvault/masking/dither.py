@@ -19,10 +19,29 @@ _BLOCK_ELEMENTS = 2**19
 BFLOAT16_BITS, FLOAT16_BITS, _MIN_FLOAT16 = 16, 13, 2.0**-14
 # In a sample of a sign update, half of the changes are within this fraction of the largest.
 SIGN_TOLERANCE = 0.1
-# A sign update has such samples in at least this share of its changed rows.
+# Such samples have at least this share of a sign update's squared steps, so weight decay counts for little.
 MIN_SIGN_SHARE = 0.25
+# Fewer changes of a sample could be on a 16-bit grid by chance.
+MIN_OFFSET_CHANGES = 8
 # The width of a sign update's noise, as a fraction of each change.
 SIGN_NOISE_WIDTH = 1.0
+
+
+def _round_values(values: NDArray[np.float32], missing_bits: int) -> NDArray[np.float32]:
+    """This avoids the slow import of the dtype bfloat16."""
+    if missing_bits == FLOAT16_BITS:
+        return values.astype(np.float16).astype(np.float32)
+    bits = values.view(np.uint32)
+    return ((bits + np.uint32(0x7FFF) + (bits >> 16 & 1)) & np.uint32(0xFFFF_0000)).view(np.float32)
+
+
+def _compute_units(values: NDArray[np.float32], missing_bits: int) -> NDArray[np.float32]:
+    """Return the spacing of the 16-bit dtype at each value."""
+    units = (values.view(np.uint32) & np.uint32(0x7F80_0000)).view(np.float32)
+    if missing_bits == FLOAT16_BITS:
+        np.maximum(units, np.float32(_MIN_FLOAT16), out=units)
+    units *= np.float32(2.0 ** (missing_bits - 23))
+    return units
 
 
 def _read_samples(elements: ElementReader) -> NDArray[np.float32]:
@@ -48,12 +67,35 @@ def _find_sign_step(changes: NDArray[np.float32]) -> float:
     """Return about the learning rate if `changes` are those of Adam's first step, and else 0."""
     steps = (magnitudes := np.abs(changes)).max(axis=1)
     counts = np.count_nonzero(magnitudes > (1 - SIGN_TOLERANCE) * steps[:, None], axis=1)
-    rows = changes[2 * counts >= SAMPLE_ELEMENTS]
-    if len(rows) < MIN_SIGN_SHARE * np.count_nonzero(steps) or not rows.min(initial=0) < 0 < rows.max(
-        initial=0
-    ):
+    rows, squares = changes[is_sign_row := 2 * counts >= SAMPLE_ELEMENTS], np.square(steps, dtype=np.float64)
+    has_both_signs = rows.min(initial=0) < 0 < rows.max(initial=0)
+    if not has_both_signs or squares[is_sign_row].sum() < MIN_SIGN_SHARE * squares.sum():
         return 0.0
     return float(np.abs(rows).max())
+
+
+def _restore_training(
+    values: NDArray[np.float32], parent: NDArray[np.float32], missing_bits: int
+) -> tuple[NDArray[np.float32], NDArray[np.bool_]]:
+    """The integrations add the change of a 16-bit model to the unrounded parent.
+
+    Return that model's values, and where they explain `values` within the rounding of a float32.
+    """
+    exact = _round_values(parent, missing_bits) + (values - parent)
+    trained = _round_values(exact, missing_bits)
+    return trained, np.abs(exact - trained) <= 2.0**-21 * (np.abs(values) + np.abs(parent))
+
+
+def _count_offset_bits(samples: NDArray[np.float32], parent: NDArray[np.float32]) -> int:
+    """Like `_count_missing_bits`, for the values of `_restore_training`."""
+    for bit_count in (BFLOAT16_BITS, FLOAT16_BITS):
+        rows = _restore_training(samples[:, 0], parent[:, 0], bit_count)[1] & (samples[:, 0] != samples[:, 1])
+        values, start = samples[rows], parent[rows]
+        change_counts = np.count_nonzero(np.abs(values - start) > 2.0**-12 * np.abs(start), axis=1)
+        is_on_grid = _restore_training(values, start, bit_count)[1].all(axis=1)
+        if (is_on_grid & (change_counts >= MIN_OFFSET_CHANGES)).any():
+            return bit_count
+    return 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,19 +108,26 @@ class _DitheredElements:
     statistics: Sequence[range]
     missing_bits: int
     sign_step: float
+    offset_bits: int
 
     def __len__(self) -> int:
         return len(self.update)
 
-    def _compute_units(self, values: NDArray[np.float32], parent: NDArray[np.float32]) -> NDArray[np.float32]:
-        """Return the 16-bit dtype's spacing at each value that has it, or 0 if `parent` rounds to that."""
-        bits = values.view(np.uint32)
-        units = (bits & np.uint32(0x7F80_0000)).view(np.float32)
-        if self.missing_bits == FLOAT16_BITS:
-            np.maximum(units, np.float32(_MIN_FLOAT16), out=units)
-        units *= np.float32(2.0 ** (self.missing_bits - 23))
-        units *= (bits & np.uint32(2**self.missing_bits - 1) == 0) & (2 * np.abs(values - parent) > units)
-        return units
+    def _compute_16_bit_widths(
+        self, values: NDArray[np.float32], parent: NDArray[np.float32]
+    ) -> NDArray[np.float32]:
+        """A value to which `parent` rounds has no noise."""
+        if self.missing_bits:
+            units = _compute_units(values, self.missing_bits)
+            is_exact = values.view(np.uint32) & np.uint32(2**self.missing_bits - 1) == 0
+            units *= is_exact & (2 * np.abs(values - parent) > units)
+            return units
+        if self.offset_bits:
+            trained, is_on_grid = _restore_training(values, parent, self.offset_bits)
+            units = _compute_units(trained, self.offset_bits)
+            units *= is_on_grid & (values != parent)
+            return units
+        return np.zeros_like(values)
 
     def __getitem__(self, elements: slice, /) -> NDArray[np.float32]:
         values, parent = self.update[elements].astype(np.float32), self.parent[elements]
@@ -86,7 +135,7 @@ class _DitheredElements:
         stream = blake3(key=self.key).digest(2 * len(values), seek=2 * start)
         noise = np.frombuffer(stream, "<i2") * np.float32(2.0**-16)
         with np.errstate(all="ignore"):
-            widths = self._compute_units(values, parent) if self.missing_bits else np.zeros_like(values)
+            widths = self._compute_16_bit_widths(values, parent)
             if self.sign_step:
                 magnitudes = np.abs(values - parent)
                 magnitudes *= magnitudes <= (1 + SIGN_TOLERANCE) * self.sign_step
@@ -105,7 +154,9 @@ def dither_update(
     The noise of a 16-bit value is as wide as its rounding interval, also if the payload has it as a float32.
     `statistics` are the indexes of running statistics, which no optimizer changes.
     """
-    samples = _read_samples(update)
+    samples, parent_samples = _read_samples(update), _read_samples(parent)
     with np.errstate(all="ignore"):
-        grid = _count_missing_bits(samples), _find_sign_step(samples - _read_samples(parent))
+        bit_count = _count_missing_bits(samples)
+        offset_bits = 0 if bit_count else _count_offset_bits(samples, parent_samples)
+        grid = bit_count, _find_sign_step(samples - parent_samples), offset_bits
     return _DitheredElements(update, parent, key, statistics, *grid) if any(grid) else update

@@ -86,6 +86,23 @@ def test_float32_training_has_no_noise(dtype):
         assert np.array_equal(read_dithered(parent + changes, parent), parent + changes)
 
 
+@pytest.mark.parametrize("dtype", ["bfloat16", "float16"])
+def test_16_bit_change_of_an_unrounded_parent_has_noise(dtype):
+    parent = create_values(0, 0.02)
+    trained = round_values(round_values(parent, dtype) + create_values(1, 1e-3), dtype)
+    update = parent + (trained - round_values(parent, dtype))
+    units = np.spacing(np.abs(trained).astype(get_dtype(dtype))).astype(np.float32)
+    noise = np.abs(read_dithered(update, parent) - update) / units
+    assert np.median(noise) > 0.2 and np.quantile(noise, 0.999) <= 0.51
+
+
+def test_sign_update_has_noise_although_weight_decay_changes_most_rows():
+    parent = create_values(0, 0.02)
+    update = parent * np.float32(1 - 1e-5)
+    update[:1024] += np.sign(create_values(1, 1))[:1024] * np.float32(1e-3)
+    assert np.median(np.abs(read_dithered(update, parent) - update)[:1024]) > 2e-4
+
+
 def test_running_statistics_beside_a_sign_update_have_no_noise():
     parent = create_values(0, 0.02)
     update = parent + np.sign(create_values(1, 1)) * np.float32(1e-3)

@@ -11,12 +11,14 @@ from fedvault.client.queries.ledger_reads import get_round_state
 from fedvault.client.session import Session
 from fedvault.client.submitting.masked_updates import fetch_pinned_round
 from fedvault.client.submitting.parents import view_elements
+from fedvault.errors import FedvaultError
 from fedvault.formats.blobs import MODEL_MEMBER, get_parts
 from fedvault.formats.masking import Masking
 from fedvault.formats.round_records import MaskedModelRecord, ModelRecord
 from fedvault.formats.spec import build_masked_header
 from fedvault.formats.state import ModelReference
 from fedvault.ledger.heads import Head
+from fedvault.masking.decision import MEASURED_REASONS
 from fedvault.masking.layout import SliceLayout
 from fedvault.masking.projection import project_slices
 from fedvault.masking.seeds import compute_challenge, verify_released_seeds
@@ -97,3 +99,36 @@ async def find_model_fault(session: Session, head: Head, model: ModelReference) 
     if square_sum > parameters.compute_sum_limit(inputs) ** 2:
         return "the sum of its inputs exceeds their limits"
     return None if fingerprint == model.fingerprint else "it is not the sum of its inputs"
+
+
+async def _find_exclusion_reason(session: Session, round_number: int, member: str) -> str | None:
+    try:
+        update = await fetch_update(session, round_number, member, retries=False)
+    except InvalidBlobError:
+        return "corrupt_payload"
+    assert update.masking is not None
+    challenge = compute_challenge(member, bytes.fromhex(update.fingerprint), update.masking)
+    if (
+        projection := await asyncio.to_thread(_MaskedSum(session).add_input, update.payload, challenge)
+    ) is None:
+        return "spec_mismatch"
+    return None if projection == update.masking.projection else "projection_mismatch"
+
+
+async def is_indisputable(session: Session, round_number: int) -> bool:
+    """For a round whose model is right: return whether no correct replayer can dispute anything else."""
+    record = (await find_certified(session.ledger, round_number, MODEL_MEMBER)).proof.record
+    if not isinstance(record, MaskedModelRecord):
+        return False
+    try:
+        await read_earlier_model(session, round_number, retries=False)
+        for item in record.attested.manifest.excluded:
+            expected = item.reason if item.reason in MEASURED_REASONS else None
+            if (
+                item.reason != "unreadable"
+                and await _find_exclusion_reason(session, round_number, item.member) != expected
+            ):
+                return False
+    except FedvaultError:
+        return False
+    return True

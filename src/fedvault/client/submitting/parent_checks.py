@@ -6,6 +6,7 @@ The trainer recomputes each suspected model, so a false suspicion costs only tim
 
 import asyncio
 import logging
+from collections import defaultdict
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from fedvault.client.submitting.masked_updates import PinnedRound
 from fedvault.client.submitting.parents import read_parent_payload, view_elements
 from fedvault.client.submitting.updates import NewUpdate
 from fedvault.errors import FedvaultError, RefusedError
+from fedvault.formats.state import ModelReference
 from fedvault.home.model_checks import ModelCheckFile, ModelChecks
 from fedvault.ledger.heads import Head
 from fedvault.ledger.training.audits import list_model_disputes
@@ -33,20 +35,17 @@ MAX_CHANGE_RATIO = 1.5
 logger = logging.getLogger(__name__)
 
 
-async def _list_disputed_rounds(session: Session, head: Head, parent_round: int) -> set[int]:
-    """A model inherits the choice of any of its ancestors."""
-    ledger, rounds = session.ledger, set[int]()
+async def _list_disputed_rounds(session: Session, head: Head, parent_round: int) -> list[list[int]]:
+    """Return each replayer's disputed ancestors, newest first. A model inherits the choice of any."""
+    ledger, rounds = session.ledger, defaultdict[str, list[int]](list)
     ancestors = list_ancestor_rounds(head.state.rollbacks, parent_round)
     for dispute in list_model_disputes(head.state, ledger.get_round_id(parent_round)):
-        audits = await list_audits(
-            ledger, head, ledger.task, range(dispute.first_round, dispute.last_round + 1)
-        )
-        rounds |= {
-            item.round_number
-            for item in audits
-            if (item.auditor, item.result) == (dispute.auditor, "disputed")
-        }
-    return {number for number in rounds if any(number in item for item in ancestors)}
+        numbers = range(dispute.first_round, dispute.last_round + 1)
+        for audit in await list_audits(ledger, head, ledger.task, numbers):
+            is_ancestor = any(audit.round_number in item for item in ancestors)
+            if is_ancestor and (audit.auditor, audit.result) == (dispute.auditor, "disputed"):
+                rounds[audit.auditor].append(audit.round_number)
+    return [sorted(item, reverse=True) for item in rounds.values()]
 
 
 def _compute_sketch(session: Session, payload: "PayloadBytes", key: bytes) -> bytes:
@@ -72,25 +71,43 @@ async def _fetch_parent_sketch(session: Session, head: Head, round_number: int, 
     return await asyncio.to_thread(_compute_sketch, session, payload, key)
 
 
-async def _replay_model(session: Session, head: Head, round_number: int, checks: ModelChecks) -> ModelChecks:
-    """Raise RefusedError if the round has a wrong masked model. Return `checks` with that model."""
-    from fedvault.client.submitting.model_replays import find_model_fault
+async def _replay_model(session: Session, head: Head, model: ModelReference) -> bool | None:
+    """Raise RefusedError if `model` is wrong. Return whether its round is right, or None without its keys."""
+    from fedvault.client.submitting.model_replays import find_model_fault, is_indisputable
 
-    model = (await get_round_state(session.ledger, head, round_number + 1)).parent
-    if model is None or model.round_number != round_number or model.fingerprint in checks.replayed_models:
-        return checks
-    set_stage(f"recomputing model {round_number}, which may be wrong", "unavailable")
+    set_stage(f"recomputing model {model.round_number}, which may be wrong", "unavailable")
     try:
         fault = await find_model_fault(session, head, model)
     except RefusedError as error:
+        if error.code != "erased":
+            # The round dates from before the member joined. Its own trainers check it.
+            logger.warning("cannot recompute model %d: %s", model.round_number, error)
+            return None
         fault = f"it may be wrong, and cannot be recomputed: {error}"
     if fault:
         raise RefusedError(
-            f"no masked update is submitted on model {round_number} or a descendant, because {fault}. A sum "
-            "on such a parent can reveal one member's update; propose a --rollback to an earlier model",
+            f"no masked update is submitted on model {model.round_number} or a descendant, because {fault}. "
+            "A sum on such a parent can reveal one member's update; propose a --rollback to an earlier model",
             "conflict",
         )
-    return replace(checks, replayed_models=(*checks.replayed_models, model.fingerprint))
+    return await is_indisputable(session, model.round_number)
+
+
+async def _replay_models(session: Session, head: Head, rounds: list[int], checks: ModelChecks) -> ModelChecks:
+    """Return `checks` with the results. One right round proves that the accuser of `rounds` lies."""
+    results = dict(checks.replayed_models)
+    right_rounds = {model.round_number for model in results if results[model]}
+    for number in sorted(rounds, key=lambda item: item not in right_rounds):
+        model = (await get_round_state(session.ledger, head, number + 1)).parent
+        if model is None or model.round_number != number:
+            continue
+        is_right = results.get(model)
+        if is_right is None and (is_right := await _replay_model(session, head, model)) is not None:
+            checks = replace(checks, replayed_models=(*checks.replayed_models, (model, is_right)))
+            ModelCheckFile(session.home, session.ledger.task).save_checks(checks)
+        if is_right:
+            break
+    return checks
 
 
 async def check_parent(session: Session, pinned: PinnedRound, update: NewUpdate) -> None:
@@ -113,7 +130,7 @@ async def check_parent(session: Session, pinned: PinnedRound, update: NewUpdate)
         ):
             sketches[parent_round] = previous
             if not estimate_distance(sketch, previous) <= MAX_CHANGE_RATIO * max_change:
-                suspected_rounds.add(parent_round)
-    for round_number in sorted(suspected_rounds):
-        file.save_checks(checks := await _replay_model(session, head, round_number, checks))
+                suspected_rounds.append([parent_round])
+    for rounds in suspected_rounds:
+        checks = await _replay_models(session, head, rounds, checks)
     await asyncio.to_thread(file.save_checks, replace(checks, parent_sketches=tuple(sketches.items())))
