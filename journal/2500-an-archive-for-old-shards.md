@@ -16,7 +16,7 @@ The rejected options were reasoned about, and not built.
 | The object | Only the chunks; the whole file | The whole file, under its own path. The same code verifies both, and any S3 tool can copy an archive back. The provider sees the header. |
 | Age | The round's close on the ledger; the file's time | The file's time, of the oldest shard of that or a later round. Close times need queries of validators, and some rounds have none. |
 | A disk that holds less than `--archive-after` | Refuse updates and forecast it; move sooner | Move sooner, above half of the room. That one rule also covers repairs of old rounds, whose files are new, and the forecast needs no window: a node with a working archive never fills. |
-| An outage | Mark the shards as damaged; report them as unavailable | Unavailable. Damage would rebuild years of shards onto a disk for a month. The node stays ready, so it is not declared lost. |
+| An outage | Mark the shards as damaged; report them as unavailable | Unavailable. Damage would rebuild years of shards onto a disk for a month. The node stays ready, so only failed challenges move its shards. |
 | A start with another archive or none | Refuse to start; rebuild; start detached | Detached, until the operator deletes `archive-location`. A node that does not start is declared lost after 30 minutes, and all its shards move. |
 | Object lock | Ask for the lock's configuration; try a deletion | Try: a probe is written, read and deleted with all versions before any move. That needs no further permission, and also finds a policy that forbids deletions. |
 | The scrub | Everything in 13 days; a stripe of each shard; a fixed rate | A fixed rate. The first would download each stored year 28 times a year, or 128 TB. |
@@ -35,7 +35,7 @@ The rejected options were reasoned about, and not built.
 A read costs about 3 ms of CPU time for each GET, because readers ask for small windows. Reading ahead would save requests,
 and cost egress for the windows that a reader takes from other holders, so it was not built.
 
-One node's bucket was down for four times `lost_after_seconds` (15 s), with 108 shards. The node stayed active, and 28 shards
+Before the validators declared a node for its member's 17th lost shard, one node's bucket was down for four times `lost_after_seconds` (15 s), with 108 shards. The node stayed active, and 28 shards
 moved: 7 in each such period, since challenges are the only trigger. When every bucket is down, none moves, because a move
 needs `data_shards` confirming holders.
 
@@ -50,3 +50,18 @@ needs `data_shards` confirming holders.
   so the wait times out with nothing to move. With capacities for 30 rounds, all 3 rounds during a repair fitted, in one run.
 - Restorations in place reserve no space, so up to 60 of them can pass the limit together. A node with room for 25 files
   peaked at 92% of its capacity.
+
+## A second reader's finds
+
+| Fault | Rule |
+| --- | --- |
+| In a long outage, a node was declared for its lost shards, returned at once, and used up its 16 returns in 45 s. | A node returns only once it can read an archived shard. The declaration stays, because a liar could also claim an outage. |
+| MinIO answers a flipped bit on its own disk with an error, which never counted as damage. | A read that fails before and after a successful write probe is damage. A timeout never is. |
+| An erasure read the object's header first, so an unreadable object survived it. | An unreadable copy of an erased root is deleted, as on the disk. |
+| An upload that completed after its timeout survived an erasure until the next listing. | After the deletion of an unverified upload, the bucket is listed every minute for an hour. |
+| The parent of a rollback stayed in the archive, so an outage stopped the round. | Its holders download it. |
+| Objects from a backup were not found for up to 13 days. | The owner's scrub lists the bucket first, and so does a node with damaged shards, every 10 minutes. |
+| `doctor` passed an archive that kept losing objects, had an unusable file of credentials, or had never answered. | Each is a fault. |
+
+One find remains. If one member archives and its bucket is down for long, its nodes are declared lost, and their history can fill
+the other members' disks and stop the rounds. The loss of a node with large disks does the same. The manual states it.

@@ -37,6 +37,7 @@ from tests.support.storage import (
     get_owner,
     get_shard_root,
     get_storage_status,
+    list_shard_copies,
     list_shard_files,
     locate_shards,
     read_fingerprints,
@@ -119,9 +120,9 @@ def test_shard_stays_until_its_age_or_until_the_disk_is_half_full(create_cluster
     # The repair reserve is up to half of this small store's capacity.
     assert 0.2 * capacity_bytes < gauges["shard_count"] * FILE_BYTES < 0.7 * capacity_bytes
 
-    files = list_shard_files(cluster, NODE)
+    paths = {int(path.name.split("-")[0]): path for path in list_shard_files(cluster, NODE)}
     last = cluster.get_client().get_model().round_number
-    old_path = max((path for path in files if int(path.name.split("-")[0]) < last), key=os.path.getmtime)
+    old_path = paths[max(number for number in paths if number < last)]
     os.utime(old_path, (0, old_path.stat().st_mtime - 3601))
     cluster.run_round()
     wait_until(lambda: not old_path.exists())
@@ -161,7 +162,7 @@ def test_empty_disk_finds_its_shards_again_and_trusts_none_unverified(create_clu
         scrub_node(cluster, NODE)
         wait_until(lambda: get_gauge(cluster, NODE, "repaired_shards_total") == local_count + 2)
         wait_until_archived(cluster, NODE)
-        wait_until(lambda: not list_faults(cluster, NODE))
+        wait_until(lambda: list_faults(cluster, NODE) <= {"losing"})
         for key in keys:
             verify_object(cluster, key, minio.read_object(bucket, key))
         assert all(item in minio.list_versions(bucket) for item in sibling_versions)
@@ -189,7 +190,8 @@ def test_node_without_its_archive_rebuilds_nothing_until_the_operator_decides(cr
     start_nodes(cluster, [NODE], minio.create_settings(other_bucket))
     wait_until(lambda: minio.list_keys(other_bucket) == keys)
     wait_until_archived(cluster, NODE)
-    assert get_gauge(cluster, NODE, "repaired_shards_total") == 1 and not list_faults(cluster, NODE)
+    assert get_gauge(cluster, NODE, "repaired_shards_total") == 1
+    wait_until(lambda: list_faults(cluster, NODE) == {"losing"})
 
     # The operator copies the objects back to the disk, and gives the archive up.
     cluster.stop(NODE)
@@ -232,9 +234,71 @@ def test_erasure_and_a_drain_delete_every_version(create_cluster, minio):
     wait_until(lambda: not minio.list_versions(bucket, f"/{holders[4]}/0/"), interval=0.2)
     wait_until(lambda: not minio.list_versions(bucket, root), interval=0.2)
     wait_for_full_redundancy(cluster)
-    wait_until(lambda: not any(list_faults(cluster, name) for name in names))
+    wait_until(lambda: all(list_faults(cluster, name) <= {"losing"} for name in names))
     assert get_gauge(cluster, holders[4], "archived_bytes") == 0
     assert read_fingerprints(cluster, [2]) == fingerprints and replay_round(cluster, 2)
+
+
+def test_erasure_deletes_an_unreadable_object_and_an_upload_that_ends_after_it(create_cluster, minio):
+    cluster, bucket = create_cluster(allow_erasure=True, storage=STORAGE), minio.create_bucket()
+    cluster.run_round()
+    cluster.run_round()
+    root, (late, unreadable, *_) = (
+        get_shard_root(cluster, 1, "member-01"),
+        locate_shards(cluster, 1, "member-01"),
+    )
+    with run_proxy(minio) as proxy:
+        uploads = []
+
+        def hold_upload(method, path, body, headers):
+            if method == "PUT" and f"{root}-0-" in path:
+                uploads.append(
+                    (method, path, body, [item for item in headers.items() if item[0] != "Expect"])
+                )
+                return 504, [], b""
+            return forward_request(method, path, body, headers)
+
+        forward_request, proxy.forward_request = proxy.forward_request, hold_upload
+        start_nodes(cluster, [late, unreadable], minio.create_settings(bucket, endpoint=proxy.endpoint))
+        wait_until_archived(cluster, unreadable)
+        wait_until(lambda: uploads)
+        proxy.alter_reply = lambda method, path, reply: (500, [], b"") if reply[0] == 206 else reply
+        execute_proposal(cluster, "--erase", 1, "member-01")
+        wait_until(
+            lambda: all(get_gauge(cluster, name, "erased_shards_total") for name in (late, unreadable))
+        )
+        wait_until(lambda: not minio.list_keys(bucket, root) and not list_shard_copies(cluster, root))
+        assert minio.send_request(*uploads[-1])[0] == 200
+        wait_until(lambda: not minio.list_keys(bucket, root), interval=0.2)
+
+
+def test_parent_of_a_rollback_returns_to_the_disks_and_scrub_finds_restored_objects(create_cluster, minio):
+    cluster, bucket = create_cluster(storage=STORAGE), minio.create_bucket()
+    names = cluster.list_names("storage")
+    start_nodes(cluster, names, minio.create_settings(bucket))
+    for _ in range(3):
+        cluster.run_round()
+    wait_until_archived(cluster, *names)
+    fingerprints, root = read_fingerprints(cluster, [1]), get_shard_root(cluster, 1, "member-01")
+    backup = {key: minio.read_object(bucket, key) for key in minio.list_keys(bucket, root)}
+    holders = locate_shards(cluster, 1, "member-01")
+    for key in backup:
+        minio.client.delete_object(Bucket=bucket, Key=key)
+    # Each start lists the bucket.
+    start_nodes(cluster, holders, minio.create_settings(bucket))
+    wait_until(lambda: all(get_gauge(cluster, name, "damaged_shard_count") for name in holders))
+    assert "has lost objects" in find_archive_problem(cluster, holders[0])
+    for key, data in backup.items():
+        minio.client.put_object(Bucket=bucket, Key=key, Body=data)
+    assert [scrub_node(cluster, name) for name in holders] == [(0, 0)] * len(holders)
+    assert read_fingerprints(cluster, [1]) == fingerprints
+
+    execute_proposal(cluster, "--rollback", 2)
+    root = get_shard_root(cluster, 2, "")
+    wait_until(lambda: len(list_shard_copies(cluster, root)) == 6)
+    minio.delete_bucket(bucket)
+    cluster.restart(*cluster.list_names("aggregator"))
+    assert cluster.run_round().round_number > 3
 
 
 def test_serve_all_archives_with_the_given_credentials_alone_and_shows_them_nowhere(

@@ -26,6 +26,7 @@ from tests.support.object_stores import (
     ACCESS_KEY,
     SECRET_KEY,
     alter_shards,
+    flip_bit,
     requires_minio,
     run_minio,
     run_proxy,
@@ -178,6 +179,30 @@ def test_slow_bucket_is_named_and_still_takes_shards(node):
         assert find_archive_problem(node.cluster, NODE) == f"the archive of {NODE} is slow"
 
 
+def test_unusable_file_of_credentials_is_named_while_the_old_keys_work(node):
+    node.credentials_path.write_text("AWS_ACCESS_KEY_ID\n")
+    try:
+        wait_until(lambda: "misconfigured" in list_faults(node.cluster, NODE))
+        assert "unusable file of credentials" in find_archive_problem(node.cluster, NODE)
+        run_until_archived(node.cluster, NODE)
+    finally:
+        write_credentials(node.credentials_path)
+
+
+def test_object_that_the_server_finds_corrupt_is_rebuilt(cluster, minio):
+    bucket = minio.create_bucket()
+    start_nodes(cluster, [NODE], minio.create_settings(bucket))
+    run_until_archived(cluster, NODE)
+    key = minio.list_keys(bucket)[0]
+    data, (path,) = minio.read_object(bucket, key), (minio.directory / "data" / bucket / key).iterdir()
+    path.write_bytes(flip_bit(path.read_bytes(), path.stat().st_size - 5000))
+    (report,) = cluster.run_cli("storage", "scrub", "--node", NODE, home="member-00")["nodes"]
+    assert report["damaged_count"] == report["repaired_count"] == 1
+    wait_until_archived(cluster, NODE)
+    assert minio.read_object(bucket, key) == data
+    assert "has lost objects" in find_archive_problem(cluster, NODE)
+
+
 def test_bucket_with_object_lock_gets_no_shard(cluster, minio):
     bucket, retention = minio.create_bucket(is_locked=True), {"Mode": "COMPLIANCE", "Days": 1}
     configuration = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": retention}}
@@ -218,7 +243,7 @@ def test_long_outage_loses_no_node_and_moves_no_shard_of_an_unreadable_blob(crea
         wait_until_archived(cluster, *names)
         holders, fingerprints = locate_round(), read_fingerprints(cluster, [1])
         proxy.alter_reply = lambda *_: (503, [], b"")
-        wait_until(lambda: all(list_faults(cluster, name) for name in names))
+        wait_until(lambda: all("unreachable" in list_faults(cluster, name) for name in names))
         # A node sends at most four requests a second, so this takes twice `lost_after_seconds`.
         request_count = len(proxy.requests) + 64 * len(names)
         wait_until(lambda: len(proxy.requests) > request_count)

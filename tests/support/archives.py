@@ -91,7 +91,7 @@ def stop_at_step(step):
 
     @wrap_method(owner, name)
     def stop_process(original, instance, subject, *arguments):
-        if subject == "probe":
+        if subject in ("probe", "absent"):
             return original(instance, subject, *arguments)
         if is_after:
             original(instance, subject, *arguments)

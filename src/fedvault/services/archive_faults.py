@@ -9,6 +9,7 @@ LOCATION_FILE_NAME = "archive-location"
 class ArchiveFault(Enum):
     """A fault's `description` follows the words "the archive"."""
 
+    UNCHECKED = "has not passed its first check yet", "Run `fedvault doctor` again in a minute"
     SLOW = "is slow", "Check the provider's status and limits, and the link to it"
     UNREACHABLE = (
         "is unreachable",
@@ -18,6 +19,10 @@ class ArchiveFault(Enum):
         "refuses the credentials",
         "Check the keys, their permissions, --archive-region, and the node's clock",
     )
+    MISCONFIGURED = (
+        "has an unusable file of credentials, so the next start fails",
+        "Correct the file of --archive-credentials. The node uses the earlier keys meanwhile",
+    )
     MISSING = (
         "has no such bucket",
         "Correct --archive, or create the bucket. The shards that it then lacks are rebuilt",
@@ -26,6 +31,10 @@ class ArchiveFault(Enum):
     ALTERING = (
         "returns other bytes than were stored",
         "Tell the provider. Such shards are rebuilt, and stay on the disk until the bucket keeps them",
+    )
+    LOSING = (
+        "has lost objects in the last day, or cannot read them",
+        "They are rebuilt. Check the bucket's lifecycle rules and disks, and who else can delete there",
     )
     UNDELETABLE = (
         "does not delete every version of an object, which prevents erasure",

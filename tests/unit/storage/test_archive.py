@@ -10,23 +10,27 @@ import sys
 from contextlib import ExitStack, closing
 from dataclasses import replace
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
+from fedvault.formats.config import LossHistory
 from fedvault.formats.requests import ReadShard
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.state import BlobEntry
+from fedvault.ledger.storage.node_states import replace_node_state
 from fedvault.local_cluster.ports import reserve_ports
 from fedvault.services.archive_faults import ArchiveFault
 from fedvault.services.archive_settings import ArchiveSettings, Credentials
-from fedvault.services.storage import quota
+from fedvault.services.storage import own_state, quota
 from fedvault.services.storage.archive.index import ArchiveIndex
 from fedvault.services.storage.archive.mover import Mover
 from fedvault.services.storage.archive.object_store import ArchiveError, ObjectStore
 from fedvault.services.storage.archive.shard_archive import open_archive
 from fedvault.services.storage.assignments import Assignment, AssignmentDatabase
+from fedvault.services.storage.own_state import OwnStateController
 from fedvault.services.storage.reads import MAX_DISK_READS_PER_ORGANIZATION
 from fedvault.shards.file_layout import compute_file_size
 from fedvault.shards.geometry import Geometry
@@ -312,6 +316,41 @@ def test_page_of_another_server_is_neither_an_empty_listing_nor_a_shard(proxy, b
     ):
         with pytest.raises(ArchiveError, match="rejects requests"):
             request()
+
+
+@requires_minio
+def test_lost_node_does_not_return_during_an_outage_of_its_archive(tmp_path, proxy):
+    stored = ArchivedShard(tmp_path, proxy)
+    stored.move_shards()
+    node, controller = stored.node, OwnStateController(stored.node)
+    node.replica.config = replace_node_state(node.replica.config, 0, "lost", LossHistory("validators", 1, 0))
+    assert node.replica.config.nodes[0].is_temporarily_lost
+    node.is_inventory_complete.set()
+    controller.submit_change = mock.AsyncMock()
+    active = [item for item in node.replica.config.nodes.values() if item.state == "active"]
+    with (
+        mock.patch.object(own_state, "find_accepting_nodes", return_value=active),
+        mock.patch.object(own_state, "sleep_until_tick"),
+    ):
+        node.archive.record_fault("read_probe", ArchiveError(ArchiveFault.UNREACHABLE))
+        asyncio.run(controller.update_state())
+        assert not controller.submit_change.called
+        node.archive.clear_fault("read_probe")
+        proxy.alter_reply = lambda *_: (403, [], b"")
+        asyncio.run(controller.update_state())
+        assert not controller.submit_change.called
+        proxy.clear_faults()
+        asyncio.run(controller.update_state())
+        assert controller.submit_change.called
+
+
+@requires_minio
+def test_archive_is_not_reported_as_working_before_its_first_probe(tmp_path, proxy):
+    archive = ArchivedShard(tmp_path, proxy).node.archive
+    archive.is_writable = False
+    assert archive.list_faults() == {ArchiveFault.UNCHECKED}
+    asyncio.run(archive.probe_writes(0))
+    assert not archive.list_faults()
 
 
 def store_and_delete_object(settings):

@@ -16,8 +16,10 @@ from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, compute_probe_int
 from fedvault.remote.timed_votes import collect_timed_votes
 from fedvault.runtime.tasks import run_with_timeout, sleep_until_tick
 from fedvault.services.access_log import check_log
+from fedvault.services.storage.archive.object_store import ArchiveError
 from fedvault.services.storage.assignments import FIRST_POSITION, NEVER, Assignment
 from fedvault.services.storage.node import NodeContext
+from fedvault.services.storage.shard_files import UnusableShardError
 
 IDLE_POLL_SECONDS = 2.0
 
@@ -56,6 +58,23 @@ class OwnStateController:
             await asyncio.sleep(0)
         return False
 
+    async def _has_unreachable_shards(self) -> bool:
+        """Return whether the archive would make the node fail a challenge."""
+        node, archive = self._node, self._node.archive
+        if archive is None:
+            return False
+        if archive.outage:
+            return self._database.get_totals().assigned_count > archive.index.get_totals().local_count
+        for assignment in filter(
+            None, map(self._database.find_assignment, archive.index.list_archived_positions(1))
+        ):
+            try:
+                with suppress(UnusableShardError):
+                    await node.read_shard(assignment.entry.blob, assignment.key, range(1))
+            except ArchiveError:
+                return True
+        return False
+
     async def _is_needed_for_blobs(self) -> bool:
         """Return whether no new blob fits without this node. An active node may be down or full."""
         config = self._node.replica.config
@@ -88,7 +107,8 @@ class OwnStateController:
     async def _reinstate_if_due(self, sequence: int) -> None:
         """A return stops the moves, which are faster than restorations, so they get `lost_after_seconds`.
 
-        They get no time while submissions need this node.
+        They get no time while submissions need this node. During an outage of its archive, the node would
+        fail its challenges again, and use up its returns.
         """
         node, now = self._node, asyncio.get_running_loop().time()
         wait_end_time = (
@@ -96,10 +116,9 @@ class OwnStateController:
         )
         await node.is_inventory_complete.wait()
         node.is_reinstatement_due = (
-            now >= wait_end_time
-            or not await self._lacks_replaceable_shard()
-            or await self._is_needed_for_blobs()
-        )
+            not await self._has_unreachable_shards()
+            and (now >= wait_end_time or not await self._lacks_replaceable_shard())
+        ) or (await self._is_needed_for_blobs())
         if node.is_reinstatement_due:
             check_log()
             await asyncio.to_thread(node.files.check_writes, node.replica.state.round.number)

@@ -162,6 +162,7 @@ class DiskQuota:
                 if archive.has_backlog:
                     raise UnavailableError("the node must first move shards to its archive", "no_capacity")
                 return
+            archive.move_needed.set()
             await asyncio.sleep(BACKLOG_POLL_SECONDS)
 
     def get_room_gauges(self) -> dict[str, float]:

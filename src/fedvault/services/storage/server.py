@@ -33,6 +33,7 @@ from fedvault.services.storage.models.model_pulls import ModelPulls
 from fedvault.services.storage.models.relay import Relay
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.own_state import OwnStateController
+from fedvault.services.storage.quota import MAX_BACKLOG_USAGE
 from fedvault.services.storage.reads import Reads
 from fedvault.services.storage.repair.repairer import Repairer
 from fedvault.shards.geometry import Geometry
@@ -268,7 +269,11 @@ class StorageServer:
             gauges |= node.quota.get_room_gauges()
             if self._is_full():
                 gauges["is_full"] = 1
-            elif node.archive and node.archive.is_writable and not node.archive.list_faults():
+            elif (
+                node.archive
+                and node.archive.can_move
+                and node.quota.compute_usage_fraction() <= MAX_BACKLOG_USAGE
+            ):
                 gauges["is_archiving"] = 1
         if node.archive:
             gauges |= node.archive.get_gauges()

@@ -4,6 +4,6 @@ An object is a copy of its shard's file, and a read verifies it like the file. `
 requests, `index` records which shards are where, `shard_archive` reads and deletes them, `mover` moves them,
 and `checks` probes and lists the bucket.
 
-A file is deleted only after this process has read its object back. Only wrong bytes or a missing object mark
-a shard as damaged. Any other failure says nothing about the shard, so an outage starts no restoration.
+A file is deleted only after this process has read its object back. A shard is damaged only if its object is
+wrong or missing, or fails while the bucket passes a probe. So an outage starts no restoration.
 """

@@ -1,9 +1,6 @@
 """Probes of the bucket, and the comparison of its listing with the index."""
 
 import asyncio
-import io
-import math
-import secrets
 import time
 from contextlib import suppress
 
@@ -11,14 +8,14 @@ from fedvault.formats.config import Config
 from fedvault.formats.round_ids import build_round_id, format_round_id
 from fedvault.remote.node_probes import compute_probe_interval
 from fedvault.runtime.tasks import wait_at_most
-from fedvault.services.archive_faults import ArchiveFault
 from fedvault.services.storage.archive.object_store import ArchiveError, MissingObjectError, ObjectStore
-from fedvault.services.storage.archive.shard_archive import ShardArchive, format_object_name
+from fedvault.services.storage.archive.shard_archive import ShardArchive
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import ROUNDS_PER_BUCKET, ShardKey
-from fedvault.shards.file_layout import BLOCK_BYTES, compute_file_size
+from fedvault.shards.file_layout import compute_file_size
 
-PROBE_NAME = "probe"
+# No object has this name, so no damaged one can look like an outage.
+ABSENT_NAME = "absent"
 MAX_CHECK_INTERVAL_SECONDS = 15.0
 MIN_CHECK_PAUSE_SECONDS = 0.5
 WRITE_PROBE_INTERVAL_SECONDS = 3600.0
@@ -27,7 +24,8 @@ SLOW_REPORT_INTERVALS = 4
 LISTING_PAUSE_SECONDS_PER_DIRECTORY = 600.0
 MAX_LISTING_PAUSE_SECONDS = 13 * 86_400
 MAX_LISTING_TIME_FRACTION = 0.1
-# The timeout of a listing, or of a probe's several requests, is that of a transfer of this size.
+LATE_UPLOAD_LISTING_INTERVALS = 4
+# The timeout of a listing is that of a transfer of this size.
 LISTING_TIMEOUT_BYTES = 2**23
 
 
@@ -35,27 +33,10 @@ def compute_check_interval(config: Config) -> float:
     return min(compute_probe_interval(config), MAX_CHECK_INTERVAL_SECONDS)
 
 
-def _read_first_byte(store: ObjectStore, name: str) -> None:
-    """The reply that an object is missing also proves the endpoint, the credentials and the bucket."""
-    with suppress(MissingObjectError):
-        store.read_range(name, 0, memoryview(bytearray(1)))
-
-
 def _probe_reads(store: ObjectStore) -> None:
-    store.reload_credentials()
-    _read_first_byte(store, PROBE_NAME)
-
-
-def _probe_writes(store: ObjectStore) -> None:
-    """The first deletion keeps a bucket with object lock from collecting a version for each probe."""
-    data, copy = secrets.token_bytes(BLOCK_BYTES), memoryview(bytearray(BLOCK_BYTES))
-    store.delete_object(PROBE_NAME)
-    store.put_object(PROBE_NAME, io.BytesIO(data))
+    """The reply that an object is missing proves the endpoint, the credentials and the bucket."""
     with suppress(MissingObjectError):
-        store.read_range(PROBE_NAME, 0, copy)
-    store.delete_object(PROBE_NAME)
-    if copy != data:
-        raise ArchiveError(ArchiveFault.ALTERING, "the probe's object differs from its upload")
+        store.read_range(ABSENT_NAME, 0, memoryview(bytearray(1)))
 
 
 class ArchiveChecks:
@@ -63,25 +44,17 @@ class ArchiveChecks:
 
     def __init__(self, node: NodeContext, archive: ShardArchive, lock: asyncio.Lock) -> None:
         self._node, self._archive, self._index, self._lock = node, archive, archive.index, lock
-        self._write_probe_time = -math.inf
 
     async def _send_probes(self) -> None:
         archive, had_outage = self._archive, self._archive.outage
+        with suppress(ArchiveError), archive.track_fault("credentials"):
+            await archive.run_request(ObjectStore.reload_credentials, is_probe=True)
         with archive.track_fault("read_probe"):
             await archive.run_request(_probe_reads, is_probe=True)
         if had_outage:
             archive.listing_needed.set()
-        if key := archive.unread_key:
-            with suppress(ArchiveError), archive.track_fault("read"):
-                await archive.run_request(lambda store: _read_first_byte(store, format_object_name(key)))
-                archive.unread_key = None
-        if (
-            not archive.is_writable
-            or time.monotonic() > self._write_probe_time + WRITE_PROBE_INTERVAL_SECONDS
-        ):
-            with archive.track_fault("write_probe"):
-                await archive.run_request(_probe_writes, LISTING_TIMEOUT_BYTES)
-            archive.is_writable, self._write_probe_time = True, time.monotonic()
+        max_age = WRITE_PROBE_INTERVAL_SECONDS if archive.is_writable else 0
+        await archive.probe_writes(time.monotonic() - max_age)
 
     async def probe_bucket(self) -> None:
         """Check that the bucket answers, and pause. Moves wait until it also keeps and deletes an object."""
@@ -121,6 +94,8 @@ class ArchiveChecks:
             else:
                 reason = f"{key.file_name} is missing or truncated in the archive"
                 node.mark_damaged(assignment.position, key, reason)
+                if known.get(key):
+                    self._archive.record_loss(reason)
 
     async def _list_directory(self, task: str, directory_index: int) -> None:
         node, archive, directory = self._node, self._archive, build_round_id(task, directory_index)
@@ -158,7 +133,12 @@ class ArchiveChecks:
         else:
             self._index.limit_unlisted_records(0)
             duration = time.monotonic() - start_time
-        archive.is_first_listing_over = True
+        archive.is_first_listing_over, archive.listing_time = True, start_time
         node.repair_needed.set()
+        if start_time < archive.late_upload_deadline:
+            pause = min(pause, LATE_UPLOAD_LISTING_INTERVALS * compute_check_interval(node.replica.config))
+        elif node.database.count_damaged():
+            # The operator may restore their objects.
+            pause = min(pause, LISTING_PAUSE_SECONDS_PER_DIRECTORY)
         await asyncio.sleep(max(duration / MAX_LISTING_TIME_FRACTION, MIN_CHECK_PAUSE_SECONDS))
         await wait_at_most(archive.listing_needed.wait(), pause)

@@ -15,6 +15,8 @@ from functools import partial
 from operator import methodcaller
 
 from fedvault.errors import FedvaultError
+from fedvault.formats.blobs import MODEL_MEMBER
+from fedvault.formats.round_ids import build_round_id
 from fedvault.runtime.tasks import gather_all, wait_at_most
 from fedvault.services.archive_faults import ArchiveFault
 from fedvault.services.storage.archive.checks import compute_check_interval
@@ -22,7 +24,9 @@ from fedvault.services.storage.archive.object_store import MAX_OBJECT_BYTES, Arc
 from fedvault.services.storage.archive.shard_archive import ShardArchive, format_object_name
 from fedvault.services.storage.assignments import Assignment
 from fedvault.services.storage.cache import is_in_use
+from fedvault.services.storage.ingest.shard_drafts import ShardDraft
 from fedvault.services.storage.node import READ_WINDOW_BYTES, NodeContext
+from fedvault.services.storage.repair.rebuilder import discard_drafts, write_chunks
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, UnusableShardError
 from fedvault.shards.file_layout import compute_file_size
 from fedvault.shards.geometry import Geometry
@@ -47,8 +51,7 @@ class Mover:
         # When a move of the current page has failed, and the first of the consecutive failed pages.
         self._failure_time: float | None = None
         self._failing_since: float | None = None
-        self._ledger_changed = asyncio.Event()
-        node.follower.listeners.append(lambda blocks: self._ledger_changed.set())
+        node.follower.listeners.append(lambda blocks: archive.move_needed.set())
 
     def _is_disk_filling(self) -> bool:
         return self._node.quota.compute_usage_fraction() > EARLY_MOVE_USAGE
@@ -119,7 +122,9 @@ class Mover:
             return self._record_archived(assignment)
         if not self._is_disk_filling():
             await node.pacer.wait_for_budget("archive", size)
-        if not node.replica.is_assigned(assignment.position, key):
+        if is_in_use(assignment.entry.blob, node.replica.state) or not node.replica.is_assigned(
+            assignment.position, key
+        ):
             return None
         # The collector could otherwise delete the object before its upload ends.
         node.incoming[key] += 1
@@ -141,6 +146,7 @@ class Mover:
                 except (FedvaultError, OSError) as error:
                     logger.warning("cannot archive %s yet: %s", assignment.key.file_name, error)
                     self._failure_time = time.monotonic()
+                    self._archive.record_failed_upload(assignment.key)
                     candidates.clear()
         return has_moved
 
@@ -155,11 +161,41 @@ class Mover:
         queue = deque(candidates)
         return any(await gather_all(self._move_candidates(queue) for _ in range(CONCURRENT_MOVES)))
 
+    async def _download_shard(self, assignment: Assignment) -> None:
+        node, blob, key, drafts = self._node, assignment.entry.blob, assignment.key, list[ShardDraft]()
+        await node.quota.check_capacity(compute_file_size(blob.header), "model")
+        try:
+            async for shard in node.read_windows(blob, key, Geometry(blob.header).stripes):
+                if not drafts:
+                    drafts.append(
+                        await asyncio.to_thread(node.files.create_draft, shard.table, key.shard_index)
+                    )
+                await write_chunks(node, drafts[0], shard.stripes, shard.data)
+            await node.write_shard(drafts[0], key.generation)
+        finally:
+            await discard_drafts(drafts)
+        if node.replica.is_assigned(assignment.position, key):
+            self._archive.record_local_file(assignment)
+
+    async def _download_parents(self) -> None:
+        """After a rollback, a round can start from an archived model. It must not depend on the bucket."""
+        node = self._node
+        for task, current in node.replica.state.current_rounds.items():
+            position = current.parent and (build_round_id(task, current.parent.round_number), MODEL_MEMBER)
+            assignment = node.database.find_assignment(position) if position else None
+            if assignment and not assignment.is_damaged and node.is_archived(assignment.key):
+                try:
+                    await self._download_shard(assignment)
+                except FedvaultError as error:
+                    logger.warning("cannot download %s yet: %s", assignment.key.file_name, error)
+
     async def move_shards(self) -> None:
         """Move a page of the shards that are due, or pause."""
         archive, interval = self._archive, compute_check_interval(self._node.replica.config)
-        self._ledger_changed.clear()
+        archive.move_needed.clear()
         self._failure_time = None
+        if not archive.outage:
+            await self._download_parents()
         if not archive.is_writable:
             archive.has_backlog, self._failing_since = False, None
             archive.clear_fault("move")
@@ -175,4 +211,4 @@ class Mover:
         if not archive.has_backlog:
             archive.clear_fault("move")
             pause = min(max(archive.after_seconds / 10, MIN_PAUSE_SECONDS), MAX_PAUSE_SECONDS)
-            await wait_at_most(self._ledger_changed.wait(), pause)
+            await wait_at_most(archive.move_needed.wait(), pause)

@@ -51,6 +51,13 @@ class ArchiveError(UnavailableError):
         self.fault, self.detail, self.status = fault, detail, status
 
 
+class ArchiveTimeoutError(ArchiveError):
+    """The error for a request without a timely reply."""
+
+    def __init__(self) -> None:
+        super().__init__(ArchiveFault.SLOW, "timeout")
+
+
 class MissingObjectError(ArchiveError):
     """The error for an object that does not exist, or that ends before the requested range."""
 
@@ -91,7 +98,7 @@ def _convert_error(error: Exception, credentials: Credentials) -> ArchiveError:
         error_type = MissingObjectError if code in ("NoSuchKey", "InvalidRange") else ArchiveError
         return error_type(fault, f"status {status}{f', {code}' if is_printable else ''}", status)
     if isinstance(error, exceptions.ReadTimeoutError | TimeoutError):
-        return ArchiveError(ArchiveFault.SLOW, "timeout")
+        return ArchiveTimeoutError()
     is_lost = isinstance(
         error,
         exceptions.ConnectionError | exceptions.HTTPClientError | exceptions.IncompleteReadError | HTTPError,
@@ -163,9 +170,8 @@ class ObjectStore:
         """Use the current contents of their file, so that a rotation needs no restart."""
         try:
             credentials = self._settings.load_credentials()
-        except InvalidInputError:
-            # The file may be in the middle of its replacement.
-            return
+        except InvalidInputError as error:
+            raise ArchiveError(ArchiveFault.MISCONFIGURED, str(error)) from None
         with self._lock:
             if credentials != self._credentials:
                 self._credentials, self._client = credentials, None

@@ -1,10 +1,13 @@
 """A node's archived shards: their reads and deletions, and the faults that requests have met."""
 
 import asyncio
+import io
 import logging
+import math
+import secrets
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -20,6 +23,7 @@ from fedvault.services.archive_settings import ArchiveSettings
 from fedvault.services.storage.archive.index import ArchiveIndex
 from fedvault.services.storage.archive.object_store import (
     ArchiveError,
+    ArchiveTimeoutError,
     MissingObjectError,
     ObjectStore,
     compute_request_timeout,
@@ -35,10 +39,17 @@ from fedvault.services.storage.shard_files import (
 
 T = TypeVar("T")
 # What has failed. The next success of the same operation, or of the same shard, ends its fault.
-Operation: TypeAlias = Literal["read_probe", "write_probe", "listing", "move", "read"] | ShardKey
+Operation: TypeAlias = Literal["read_probe", "write_probe", "listing", "move", "credentials"] | ShardKey
 
 MAX_CONCURRENT_READS = 16
 MAX_OTHER_REQUESTS = 12
+PROBE_NAME, PROBE_BYTES = "probe", 4096
+# The timeout of a probe's several requests is that of a transfer of this size.
+PROBE_TIMEOUT_BYTES = 2**23
+LOSS_REPORT_SECONDS = 86_400.0
+# A server refuses a request that was signed over 15 minutes ago, and then still needs to receive its body.
+MAX_UPLOAD_DELAY_SECONDS = 3600.0
+LISTING_POLL_SECONDS = 0.05
 
 logger = logging.getLogger(__name__)
 
@@ -48,8 +59,20 @@ def format_object_name(key: ShardKey) -> str:
     return f"{format_round_id(key.bucket)}/{key.file_name}"
 
 
-class MissingShardError(DamagedShardError):
-    """The error for an archived shard whose object is missing or truncated."""
+def _probe_writes(store: ObjectStore) -> None:
+    """The first deletion keeps a bucket with object lock from collecting a version for each probe."""
+    data, copy = secrets.token_bytes(PROBE_BYTES), memoryview(bytearray(PROBE_BYTES))
+    store.delete_object(PROBE_NAME)
+    store.put_object(PROBE_NAME, io.BytesIO(data))
+    with suppress(MissingObjectError):
+        store.read_range(PROBE_NAME, 0, copy)
+    store.delete_object(PROBE_NAME)
+    if copy != data:
+        raise ArchiveError(ArchiveFault.ALTERING, "the probe's object differs from its upload")
+
+
+class LostObjectError(DamagedShardError):
+    """The error for an archived shard whose object is missing, truncated or unreadable."""
 
 
 class _ObjectSource(ShardSource):
@@ -71,7 +94,7 @@ class _ObjectSource(ShardSource):
             try:
                 size = self._store.read_range(format_object_name(key), offset, buffer) if buffer else size
             except MissingObjectError:
-                raise MissingShardError(f"{key.file_name} is missing or truncated in the archive") from None
+                raise LostObjectError(f"{key.file_name} is missing or truncated in the archive") from None
             parts += (buffer[start - offset : end - offset] for start, end in group)
         return size, parts
 
@@ -92,8 +115,12 @@ class ShardArchive:
         self._faults: dict[Operation, ArchiveFault] = {} if store else {"read_probe": ArchiveFault.DETACHED}
         # A slow request is reported for this long.
         self.slow_report_seconds = 0.0
-        # The shard of the last failed read, until a probe reads it.
-        self.unread_key: ShardKey | None = None
+        # Monotonic times. Those of a listing and of a probe are the start of the last one that has ended.
+        self.listing_time = self._write_probe_time = self._loss_time = self.late_upload_deadline = -math.inf
+        self._probe_lock, self.move_needed = asyncio.Lock(), asyncio.Event()
+        self._failed_upload_times: dict[ShardKey, float] = {}
+        # The shards whose deletion has started.
+        self._deleted_keys: set[ShardKey] = set()
         self.probe_needed, self.listing_needed = asyncio.Event(), asyncio.Event()
         self.is_first_listing_over, self.is_writable = not store, False
         self.after_seconds, self.has_backlog = 0.0, False
@@ -112,8 +139,27 @@ class ShardArchive:
         return self.is_writable and "move" not in self._faults
 
     def list_faults(self) -> set[ArchiveFault]:
-        is_slow = self._store and time.monotonic() < self._store.slow_time + self.slow_report_seconds
-        return {*self._faults.values(), *([ArchiveFault.SLOW] if is_slow else [])}
+        faults, now = set(self._faults.values()), time.monotonic()
+        if self._store and now < self._store.slow_time + self.slow_report_seconds:
+            faults.add(ArchiveFault.SLOW)
+        if now < self._loss_time + LOSS_REPORT_SECONDS:
+            faults.add(ArchiveFault.LOSING)
+        return faults or (set() if self.is_writable else {ArchiveFault.UNCHECKED})
+
+    def record_failed_upload(self, key: ShardKey) -> None:
+        now, times = time.monotonic(), self._failed_upload_times.items()
+        recent = {
+            item: failure_time
+            for item, failure_time in times
+            if failure_time > now - MAX_UPLOAD_DELAY_SECONDS
+        }
+        self._failed_upload_times = recent | {key: now}
+
+    def record_loss(self, reason: str) -> None:
+        """The fault outlasts the shard's restoration, which would otherwise hide a recurring loss."""
+        if ArchiveFault.LOSING not in self.list_faults():
+            logger.error("the archive %s has lost an object: %s", self._location, reason)
+        self._loss_time = time.monotonic()
 
     def record_fault(self, operation: Operation, error: ArchiveError) -> None:
         if error.fault not in self._faults.values():
@@ -130,7 +176,7 @@ class ShardArchive:
         try:
             yield
         except ArchiveError as error:
-            if operation == "read_probe" or not self.outage:
+            if operation in ("read_probe", "credentials") or not self.outage:
                 self.record_fault(operation, error)
             raise
         self.clear_fault(operation)
@@ -207,38 +253,88 @@ class ShardArchive:
             async with asyncio.timeout(compute_request_timeout(byte_count)):
                 return await asyncio.wrap_future(future)
         except TimeoutError:
-            raise ArchiveError(ArchiveFault.SLOW, "timeout") from None
+            raise ArchiveTimeoutError() from None
 
     def apply_read(self, read: Callable[[ShardSource], T], store: ObjectStore) -> T:
         return read(_ObjectSource(store, self._files.consortium_id, self._files.buffers))
 
+    async def probe_writes(self, min_start_time: float) -> None:
+        """Raise ArchiveError unless a probe since `min_start_time` has stored, read and deleted an object."""
+        async with self._probe_lock:
+            if self._write_probe_time < min_start_time:
+                start_time = time.monotonic()
+                try:
+                    with self.track_fault("write_probe"):
+                        await self.run_request(_probe_writes, PROBE_TIMEOUT_BYTES)
+                    self.is_writable = True
+                except ArchiveError:
+                    self.is_writable = False
+                self._write_probe_time = start_time
+            if not self.is_writable:
+                raise ArchiveError(self.outage or self._faults.get("write_probe", ArchiveFault.FAILING))
+
+    async def _read_twice(self, key: ShardKey, send_read: Callable[[], Awaitable[T]]) -> T:
+        """An object is damaged if its read fails before and after a successful probe.
+
+        A server that finds a wrong checksum on its own disk answers with an error, or cuts its reply short.
+        """
+        try:
+            return await send_read()
+        except ArchiveTimeoutError:
+            raise
+        except ArchiveError:
+            if self.outage:
+                raise
+        await self.probe_writes(time.monotonic())
+        try:
+            return await send_read()
+        except ArchiveError as error:
+            if self.outage or isinstance(error, ArchiveTimeoutError):
+                raise
+            raise LostObjectError(f"the archive cannot read {key.file_name}: {error.detail}") from None
+
     async def read_object(self, key: ShardKey, read: Callable[[ShardSource], T], byte_count: int) -> T:
         """Return the result of `read`, which reads about `byte_count` bytes of the shard `key`.
 
-        Raise DamagedShardError if the object is missing or wrong, and otherwise ArchiveError.
+        Raise DamagedShardError if the object is missing, unreadable or wrong, and otherwise ArchiveError.
         """
+        send_read = partial(self.run_request, partial(self.apply_read, read), byte_count, is_read=True)
         try:
-            return await self.run_request(partial(self.apply_read, read), byte_count, is_read=True)
-        except MissingShardError:
-            self.listing_needed.set()
+            return await self._read_twice(key, send_read)
+        except LostObjectError as error:
+            # The collector may have deleted it during the read.
+            if self.is_archived(key) and key not in self._deleted_keys:
+                self.record_loss(str(error))
+                self.listing_needed.set()
             raise
         except DamagedShardError as error:
             if self.is_archived(key):
                 self.record_fault(key, ArchiveError(ArchiveFault.ALTERING, str(error)))
             raise
-        except ArchiveError as error:
+        except ArchiveError:
             if not self.outage:
-                self.record_fault("read", error)
-                self.unread_key = key
                 self.probe_needed.set()
             raise
+
+    async def wait_for_listing(self) -> None:
+        """Return once a listing that starts from now on has ended or failed."""
+        start_time = time.monotonic()
+        self.listing_needed.set()
+        while self._store and self.listing_time < start_time:
+            await asyncio.sleep(LISTING_POLL_SECONDS)
 
     async def delete_object(self, key: ShardKey) -> None:
         """Delete every version of the shard's object, if it may have one. Raise ArchiveError."""
         with self.track_fault(key):
-            if self.index.get_object_size(key) is not None:
+            if (size := self.index.get_object_size(key)) is not None:
+                self._deleted_keys.add(key)
                 await self.run_request(lambda store: store.delete_object(format_object_name(key)))
                 self.index.delete_object(key)
+                self._deleted_keys.discard(key)
+        if size == 0 or key in self._failed_upload_times:
+            # An upload that has timed out may still complete, which only a listing finds.
+            self.late_upload_deadline = time.monotonic() + MAX_UPLOAD_DELAY_SECONDS
+            self.listing_needed.set()
 
 
 def _read_location(path: Path) -> str | None:

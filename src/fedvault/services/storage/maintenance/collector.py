@@ -24,6 +24,7 @@ from fedvault.remote.ledger_client import LedgerClient
 from fedvault.remote.node_probes import find_confirming_holders
 from fedvault.remote.parity_checks import run_parity_check
 from fedvault.runtime.tasks import sleep_until_tick, wait_uninterrupted
+from fedvault.services.storage.archive.object_store import ArchiveError
 from fedvault.services.storage.maintenance.challenges import verify_copy
 from fedvault.services.storage.node import NodeContext
 from fedvault.services.storage.shard_files import DamagedShardError, ShardKey, UnusableShardError
@@ -160,7 +161,8 @@ class Collector:
             return False
         try:
             return (await node.read_metadata(key))[1] in node.replica.erased_blobs
-        except DamagedShardError:
+        except (DamagedShardError, ArchiveError):
+            # A bucket can delete an object that it cannot read.
             return True
 
     async def _erase_shard(self, key: ShardKey) -> None:

@@ -178,6 +178,8 @@ class Scrubber:
         # A shard that the archive does not serve counts as damaged, but nothing repairs it.
         damaged, unread_count = list[Position](), 0
         await self._database.verify_contents()
+        if self._node.archive and not self._is_foreign_scrub:
+            await self._node.archive.wait_for_listing()
         while page := self._database.list_assignments(position, 1):
             assignment, position = page[0], page[0].position
             try:
