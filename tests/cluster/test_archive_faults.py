@@ -276,9 +276,9 @@ def interrupt_every_step(cluster, minio, crash_node):
             verify_object(cluster, name, copies[name])
     start_nodes(cluster, [NODE], settings)
     wait_until_archived(cluster, NODE)
-    assert get_gauge(cluster, NODE, "used_bytes") == sum(
-        path.stat().st_size for path in cluster.get_data_directory(NODE).rglob("*.shard")
-    )
+    # A move releases its space after the deletion of its file is durable.
+    file_bytes = sum(path.stat().st_size for path in cluster.get_data_directory(NODE).rglob("*.shard"))
+    wait_until(lambda: get_gauge(cluster, NODE, "used_bytes") == file_bytes)
     assert get_storage_status(cluster).degraded_count == 0
     assert not get_gauge(cluster, NODE, "repaired_shards_total")
 
