@@ -234,7 +234,7 @@ def export(output: Path, proof_only: bool, **options: Any) -> None:
 @_output_directory_option
 @client_options(READ_TIMEOUT_SECONDS)
 def export_ledger(output: Path, home: Path, timeout: float) -> None:
-    """Write every block since genesis. It has no plaintext."""
+    """Write every block since genesis. It has no tensors."""
     from fedvault.audit.online import export
 
     with _connect(home, timeout, "Exporting") as cluster:

@@ -81,7 +81,7 @@ def _write_genesis(output: Path, genesis_file: "GenesisFile") -> None:
     "roles",
     type=click.Choice(ROLE_CHOICES),
     multiple=True,
-    help="Repeatable. Default: all, and it aggregates only if it is appointed.",
+    help="Repeatable. Default: all. The configuration decides whether it aggregates.",
 )
 @click.option("--host", help="The name or IP address at which the others reach the servers.")
 @click.option("--port", type=click.IntRange(1, 65535), help=f"Of all servers. Default: {DEFAULT_PORT}.")

@@ -48,9 +48,7 @@ def create_first_log(home: Path, data_directory: Path) -> None:
     required=True,
     help="That of a validator that lost its vote log.",
 )
-@click.option(
-    "--absent", multiple=True, metavar="MEMBER", help="A validator that is gone for good. Repeatable."
-)
+@click.option("--absent", multiple=True, metavar="MEMBER", help="A validator that cannot start. Repeatable.")
 @offline_options
 def recover_validator(data_directory: Path, absent: tuple[str, ...]) -> None:
     """Resume after more than f validators lost their vote logs.
