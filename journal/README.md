@@ -126,7 +126,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2624 Unequal weights](2624-unequal-weights.md) | An absent trainer's bound leaves the others a fine step. Round 1 stays coarse. | Holds |
 | [2660 A long repair beside rounds](2660-a-long-repair-beside-rounds.md) | 8 lost nodes were repaired in 647 s on separate machines, at half of the links' limit. Bursts took 17% longer. | Holds |
 | [2625 Keyed adapter fingerprints](2625-keyed-adapter-fingerprints.md) | Statements and queries have a keyed hash of a masked adapter, so the ledger confirms no guess. | Holds |
-| [2626 Recoveries with absent validators](2626-recoveries-with-absent-validators.md) | Ordinary restarts count toward the end of a masked round, so absent validators cannot keep it open. | Holds |
+| [2626 Recoveries with absent validators](2626-recoveries-with-absent-validators.md) | Ordinary restarts count toward the end of a masked round, so absent validators cannot keep it open. | Superseded by [2627](2627-every-validator-reports-a-recovery.md) |
+| [2627 Every validator reports a recovery](2627-every-validator-reports-a-recovery.md) | Ordinary restarts end no round. The operators order a recovery on intact validators too. | Holds |
 | [2500 An archive for old shards](2500-an-archive-for-old-shards.md) | A file is deleted after a verified read-back. An outage is no damage, and a half-full disk moves shards sooner. | Holds |
 | [2600 Where the fixed costs go](2600-where-the-fixed-costs-go.md) | A filter in memory proves ledger keys absent. Messages and signature checks keep both CPU goals out of reach. Slow links no longer stalled a burst. | Holds |
 

@@ -11,6 +11,7 @@ from tests.simulation.recovery import lose_blocks, wait_for_commit
 from tests.simulation.scenario import Partition, Scenario
 from tests.simulation.simulation import Simulation, use_hash_signatures
 from tests.support.grown_consortium import LATER, RESTORED, grow_consortium, restore_disks
+from tests.support.masked_scenario import MaskedScenario, create_log_loss
 from tests.support.validator_cluster import run_scenario
 
 
@@ -45,3 +46,12 @@ def test_isolated_founders_with_old_disks_and_old_homes_confirm_no_head(tmp_path
                 raise KnownIssueError(f"3 of 10 validators confirm a head of epoch {header.epoch}")
 
     run_scenario(tmp_path, scenario)
+
+
+@known_issue
+def test_recovery_ends_only_one_masked_round():
+    scenario = MaskedScenario()
+    for index in range(7):
+        scenario.commit(create_log_loss(scenario, index, True))
+    if (number := scenario.state.round.number) > 2:
+        raise KnownIssueError(f"the recovery has ended {number - 1} rounds")

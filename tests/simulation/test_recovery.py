@@ -3,7 +3,7 @@
 import pytest
 
 from fedvault.consensus.events import EpochsOffered
-from fedvault.formats.round_records import RestartRecord
+from fedvault.formats.round_records import LogLossRecord
 from tests.simulation.recovery import lose_blocks, stop_nodes, wait_for_commit
 from tests.simulation.scenario import DropMessages, Partition, Scenario, ValidatorChange
 from tests.simulation.simulation import Simulation, use_hash_signatures
@@ -118,6 +118,20 @@ def test_offered_proof_of_a_hoarded_epoch_end_reaches_the_other_validators():
 
 
 @pytest.mark.parametrize("seed", range(3))
+def test_recovery_with_an_absent_validator_ends_the_masked_round(seed):
+    """Only one of the validators that take part has lost its log."""
+    simulation = Simulation(Scenario(4, 20_000, privacy="masked"), seed)
+    present, absent = simulation.nodes[:3], simulation.nodes[3]
+    simulation.advance_time(3000)
+    lose_blocks(simulation, present[:1], [absent.member])
+    for node in present:
+        node.offline_members = present[0].offline_members
+    wait_for_commit(simulation, present)
+    simulation.advance_time(simulation.now_ms + 2000)
+    assert count_rounds_ended_by_recovery(present[1]) == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("recovering_count", [1, 2])
 def test_recovery_ends_the_masked_round(seed, recovering_count):
     """The first recovery restores the quorum, after which the other validator rejoins without one."""
@@ -129,7 +143,11 @@ def test_recovery_ends_the_masked_round(seed, recovering_count):
         node.offline_members = None
     wait_for_commit(simulation, simulation.nodes)
     simulation.advance_time(simulation.now_ms + 2000)
-    ledger = survivor.replica.ledger
-    records = [record for block in survivor.store.blocks for record in block.records]
+    assert count_rounds_ended_by_recovery(survivor) == 1
+
+
+def count_rounds_ended_by_recovery(node):
+    ledger = node.replica.ledger
+    records = [record for block in node.store.blocks for record in block.records]
     rounds = map(ledger.begin_transition(ledger.head).find_round, range(ledger.head.state.round.number))
-    assert [isinstance(records[item.end_index], RestartRecord) for item in rounds].count(True) == 1
+    return [type(records[item.end_index]) for item in rounds].count(LogLossRecord)

@@ -1,6 +1,8 @@
 """A Scenario whose task `default` is masked."""
 
 from fedvault.formats.statements import ManifestInput
+from fedvault.ledger.restarts import convert_to_log_loss, create_restart_record
+from tests.support.consortium import create_digest, get_key
 from tests.support.ledger_scenario import Scenario
 
 # A delta of this norm is within the initial bound of the test consortium's 16 values.
@@ -31,3 +33,10 @@ class MaskedScenario(Scenario):
     def run_masked_round(self, norm=NORM, members=None):
         self.consortium.rotate_due_keys(self.ledger)
         self.commit(self.consortium.create_model(self.close_round(norm, members)))
+
+
+def create_log_loss(scenario, index, is_recovery=False, variant=0):
+    member, consortium_id = f"member-{index:02}", scenario.consortium.consortium_id
+    key = get_key(member, "validator")
+    record = create_restart_record(consortium_id, scenario.ledger.tables, member, key, create_digest(variant))
+    return convert_to_log_loss(consortium_id, key, record, is_recovery)

@@ -66,7 +66,7 @@ def describe_record(record: Record) -> list[str]:
         case FailureRecord(reason=reason):
             return [f"the first committee ends the round without a model: {reason}"]
         case LogLossRecord(is_recovery=is_recovery):
-            return ["started without its vote log" + ", in the operators' recovery" * is_recovery]
+            return ["started in the operators' recovery" if is_recovery else "started without its vote log"]
         case UpdateRecord() if reference := get_reference(record):
             return [f"reference {quote_text(reference)}"]
         case RevocationRecord(revocation):

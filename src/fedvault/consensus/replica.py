@@ -67,7 +67,8 @@ class Replica:
     `nonce` is 32 random bytes that no earlier start has used. `now_ms` is monotonic, with any origin.
 
     `offline_members` orders the operators' recovery after more than f lost logs: without a log, the
-    replica creates one as soon as every validator except those members has told it what it knows.
+    replica creates one as soon as every validator except those members has told it what it knows. With a
+    log, it only reports the recovery in its restart record.
     """
 
     def __init__(

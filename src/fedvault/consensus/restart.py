@@ -21,7 +21,8 @@ validator without a log waits for a reply from every validator that is not absen
 certificate and creates a log. An empty disk names the validators of the genesis, whatever has happened since,
 so at height 0 it also waits for a reply from a validator with a log. A finalized block survives if one of its
 q finalizers kept its log and is present and honest, or if a present and honest validator has committed it.
-The restart records of such validators end every masked round; see `ledger.training.recoveries`.
+The restart records of the validators that have the order, with a log or without, end every masked round; see
+`ledger.training.recoveries`.
 """
 
 from collections.abc import Iterator
@@ -61,8 +62,9 @@ class RestartProtocol:
         offline_members: frozenset[str] | None,
     ) -> None:
         self._context, self._voter, self._pool, self._nonce = context, voter, pool, nonce
-        self._offline_members = offline_members
-        self._is_nonce_committed = self._has_lost_log = False
+        self._offline_members = None if voter.has_log else offline_members
+        self._is_recovery = self._reports_log_loss = offline_members is not None
+        self._is_nonce_committed = False
         self._checked_height: int | None = None
         self.begin_epoch()
 
@@ -130,7 +132,7 @@ class RestartProtocol:
         if voter.is_log_empty and self._has_started_before():
             voter.discard_log()
             self.begin_epoch()
-        self._has_lost_log |= not voter.has_log
+        self._reports_log_loss |= not voter.has_log
         if self._is_probing and self._target_view is None:
             if self._has_enough_replies():
                 self._target_view = tree.finalized_view
@@ -168,9 +170,10 @@ class RestartProtocol:
         record = create_restart_record(
             context.consortium_id, tables, member.name, context.signing_key, self._nonce
         )
-        if self._has_lost_log and head.config.version == LEDGER_VERSION:
-            is_recovery = self._offline_members is not None
-            record = convert_to_log_loss(context.consortium_id, context.signing_key, record, is_recovery)
+        if self._reports_log_loss and head.config.version == LEDGER_VERSION:
+            record = convert_to_log_loss(
+                context.consortium_id, context.signing_key, record, self._is_recovery
+            )
         try:
             context.ledger.check_record(record)
         except DuplicateRecordError:
@@ -179,5 +182,5 @@ class RestartProtocol:
             if balance:
                 raise AssertionError(f"the validator's own restart record is invalid: {error}") from error
         else:
-            if balance > RESERVED_RESTARTS or self._has_lost_log:
+            if balance > RESERVED_RESTARTS or self._reports_log_loss:
                 self._pool.add_own_record(record)

@@ -221,7 +221,7 @@ class RestartRecord(Struct, frozen=True, tag="restart"):
 class LogLossRecord(RestartRecord, frozen=True, tag="log_loss"):
     """The restart record of a validator without a vote log. It signs (nonce, is_recovery) with tag LOG_LOSS.
 
-    With `is_recovery`, its operator has run `validator recover`.
+    With `is_recovery`, its operator has run `validator recover`, and the validator may have its log.
     """
 
     is_recovery: bool

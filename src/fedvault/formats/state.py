@@ -128,11 +128,10 @@ class DecisionLink(Struct, frozen=True):
 
 
 class LogLoss(RoundScoped, frozen=True):
-    """A restart record of `member` during a masked round. With `is_opening`, it opened the round."""
+    """A LogLossRecord of `member` during a masked round."""
 
     member: Name
     is_recovery: bool
-    is_opening: bool = False
 
 
 class TaskState(Struct, frozen=True):

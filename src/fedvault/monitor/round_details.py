@@ -33,7 +33,7 @@ FAILURE_TEXTS = {
 }
 END_CAUSES = {
     **dict.fromkeys(("node_state", "own_node_state", "node_loss"), "a storage node's change"),
-    **dict.fromkeys(("log_loss", "restart"), "the validators' recovery"),
+    "log_loss": "the validators' recovery",
     "upgrade": "the ledger's upgrade",
 }
 

@@ -2,10 +2,12 @@
 
 import asyncio
 import shutil
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from fedvault.consensus import restart
 from fedvault.consensus.settings import ReplicaSettings
 from fedvault.errors import InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats import requests
@@ -116,6 +118,21 @@ def test_two_lost_logs_of_four_halt_the_ledger_until_the_operators_order_recover
         await cluster.wait_until_ready(2, 3)
         assert not (cluster.options[2].data_directory / "recovery.json").exists()
         await cluster.run_round(0, 1, 2, 3)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_validator_with_a_log_reports_a_recovery_order_once(tmp_path):
+    async def scenario(cluster):
+        await cluster.run_round(0, 1, 2, 3)
+        await cluster.stop(2)
+        write_recovery_request(directory := cluster.options[2].data_directory)
+        with mock.patch.object(restart, "convert_to_log_loss", wraps=restart.convert_to_log_loss) as convert:
+            cluster.start(2)
+            await cluster.wait_until_ready(2)
+            await cluster.run_round(0, 1, 2, 3)
+        assert {call.args[3] for call in convert.call_args_list} == {True}
+        assert not (directory / "recovery.json").exists()
 
     run_scenario(tmp_path, scenario)
 

@@ -6,11 +6,11 @@ from msgspec.structs import replace
 from fedvault.errors import RefusedError
 from fedvault.formats.governance import AnnulRevocation, EraseUpdate, RollBack, SetPrivacy
 from fedvault.formats.round_records import RestartRecord
-from fedvault.ledger.restarts import convert_to_log_loss, create_restart_record
+from fedvault.ledger.restarts import create_restart_record
 from tests.support.consortium import MASKABLE_COLUMN_COUNT, create_digest, get_key
 from tests.support.governance import build_task_creation
 from tests.support.ledger_scenario import Scenario
-from tests.support.masked_scenario import MaskedScenario
+from tests.support.masked_scenario import MaskedScenario, create_log_loss
 from tests.unit.ledger.support import MEMBER, get_outcome
 
 ADAPTER = create_digest("adapter")
@@ -28,13 +28,6 @@ def create_update(scenario, member=MEMBER):
 
 def end_without_model(scenario):
     scenario.commit(scenario.consortium.create_model(scenario.close_round(members=())))
-
-
-def create_log_loss(scenario, index, is_recovery=False, variant=0):
-    member, consortium_id = f"member-{index:02}", scenario.consortium.consortium_id
-    key = get_key(member, "validator")
-    record = create_restart_record(consortium_id, scenario.ledger.tables, member, key, create_digest(variant))
-    return convert_to_log_loss(consortium_id, key, record, is_recovery)
 
 
 def fail_round(scenario):
@@ -150,7 +143,7 @@ def test_recovery_ends_every_masked_round_and_its_adapters(scenario):
     assert [item.round_number for item in scenario.state.masked_rounds] == [1, 1]
     scenario.commit(create_log_loss(scenario, 2))
     assert [item.round_number for item in scenario.state.masked_rounds] == [2, 2]
-    assert [item.is_opening for item in scenario.state.log_losses] == [True, True]
+    assert scenario.state.log_losses == ()
     assert get_outcome(scenario.ledger, create_update(scenario)) == "replay"
 
 
@@ -172,28 +165,14 @@ def test_no_round_after_a_recovery_has_the_context_of_another_history():
     assert len(set(contexts)) == len(contexts)
 
 
-def create_restart(scenario, index):
-    member, consortium_id = f"member-{index:02}", scenario.consortium.consortium_id
-    key = get_key(member, "validator")
-    return create_restart_record(consortium_id, scenario.ledger.tables, member, key, create_digest("restart"))
-
-
-@pytest.mark.parametrize("position", range(5))
-def test_recovery_of_one_validator_ends_one_round_although_the_other_lost_logs_are_absent(scenario, position):
-    """Of 7 validators, 2 are absent and 4 restart with their logs."""
-    for index in range(5):
-        scenario.commit(
-            create_log_loss(scenario, index, True) if index == position else create_restart(scenario, index)
-        )
-        assert scenario.state.round.number == (2 if index >= max(position, 2) else 1)
-
-
-def test_restarts_end_no_round_with_the_rest_of_the_recovery_that_opened_it(scenario):
-    for index in range(4):
+def test_false_claims_of_a_recovery_and_a_rolling_restart_end_no_round(scenario):
+    consortium_id, nonce = scenario.consortium.consortium_id, create_digest("restart")
+    for index in range(2):
         scenario.commit(create_log_loss(scenario, index, True))
-    for index in range(4, 7):
-        scenario.commit(create_restart(scenario, index))
-    assert scenario.state.round.number == 2
+    for member in (f"member-{index:02}" for index in range(2, 7)):
+        key = get_key(member, "validator")
+        scenario.commit(create_restart_record(consortium_id, scenario.ledger.tables, member, key, nonce))
+    assert scenario.state.round.number == 1
 
 
 def test_lost_logs_without_a_recovery_end_no_round(scenario):

@@ -53,9 +53,10 @@ def create_first_log(home: Path, data_directory: Path) -> None:
 def recover_validator(data_directory: Path, absent: tuple[str, ...]) -> None:
     """Resume after more than f validators lost their vote logs.
 
-    At its next start, the validator waits for every other validator, takes the longest committed chain, and
-    creates a new vote log. A smaller loss needs no command. A block that only --absent or lying
-    validators still have is lost. The current round of each masked task ends without a model.
+    Run it for every validator that takes part, so that the current round of each masked task ends without a
+    model. At its next start, one without a vote log waits for every other validator, takes the longest
+    committed chain, and creates a new log. A smaller loss needs no command. A block that only --absent or
+    lying validators still have is lost.
     """
     from fedvault.ledger.config_rules import check_name
     from fedvault.services.validator.data_directory import write_recovery_request

@@ -142,9 +142,9 @@ class Validator:
         epochs = KnownEpochs(options, ledger)
         self.identity = ServerIdentity(options, lambda: options.find_endpoint(ledger.head.config))
         log_entries = files.load_vote_log(log)
+        offline_members = files.read_recovery_request(options.data_directory)
         if log_entries is not None:
             files.remove_recovery_request(options.data_directory)
-        offline_members = files.read_recovery_request(options.data_directory)
         self._replica = Replica(
             ledger,
             self.identity.key,
