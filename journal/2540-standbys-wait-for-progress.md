@@ -54,6 +54,9 @@ and the second also has [2542](2542-reads-during-an-upload.md).
 
 **These runs show no gain in time.** Their 3 cores were saturated, so earlier reads only delayed the uploads. In the warm-up rounds, the decision followed after 3.0 s before, and after 4.1 s now.
 
+With 12 members, `--scale 30` and a burst, `round_cases` added 1.4 s to close-to-model for a region cut off at the close, and 2.2 s for two killed aggregators; each is the median of two rounds.
+The two had added 3.7 s in one round while the second standby compared counts. One killed aggregator then added 1.4 s, and a paused one 0.6.
+
 ## Separate machines, and a wrong rule
 
 The large consortium then ran with a first form of these rules, [2541](2541-more-reads-at-once.md), [2542](2542-reads-during-an-upload.md) and other parts' changes. Aggregators received **210 GB instead of 317**, and nodes sent 339 instead of 456.

@@ -49,6 +49,8 @@ room: their median aggregator ended 0.8 to 1.4 s before the last in a jumbo burs
 18 members sent 5 MB each, and one had a tenth of the others' download rate. Only that machine resigned, in the first burst, and every model was right. Its three standbys then read four partitions.
 It computed nothing, so it found the attestations overdue 0.5 s after each decision, and filled its link with reads during its member's download. Its timeout now includes twice a takeover's time.
 
+In five bursts of 20 equal members on 3 saturated cores, no machine resigned.
+
 ## Not built
 
 | Option | Why not |
