@@ -59,6 +59,7 @@ needs `data_shards` confirming holders.
 | MinIO answers a flipped bit on its own disk with an error, which never counted as damage. | A read that fails before and after a successful write probe is damage. A timeout never is. |
 | An erasure read the object's header first, so an unreadable object survived it. | An unreadable copy of an erased root is deleted, as on the disk. |
 | An upload that completed after its timeout survived an erasure until the next listing. | After the deletion of an unverified upload, the bucket is listed every minute for an hour. |
+| An erasure during the collector's check of a spare copy was postponed for an hour. | The end of the pass makes such a copy due again. |
 | The parent of a rollback stayed in the archive, so an outage stopped the round. | Its holders download it. |
 | Objects from a backup were not found for up to 13 days. | The owner's scrub lists the bucket first, and so does a node with damaged shards, every 10 minutes. |
 | `doctor` passed an archive that kept losing objects, had an unusable file of credentials, or had never answered. | Each is a fault. |

@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from fedvault.services.storage.maintenance import collector
+from fedvault.services.storage.maintenance.collector import Collector
 from fedvault.services.storage.shard_files import ShardKey
 from tests.support.blocks import list_committed_blocks
 from tests.support.consortium import Consortium
@@ -17,6 +18,7 @@ from tests.support.repair import (
     get_entry,
 )
 from tests.support.storage_node import create_node
+from tests.support.stored_shard import StoredShard
 
 
 @pytest.mark.parametrize("sender", ["member-02 (repair)", None])
@@ -80,3 +82,24 @@ def test_copies_of_one_members_invalid_blobs_are_bounded_and_displace_no_other_m
         asyncio.run(collector.Collector(node).collect_garbage())
         assert sum(path.exists() for path in paths[:-1]) == 3 and paths[-1].exists()
     assert node.database.list_sender_shards("member-02 (repair)", 0) == []
+
+
+def test_erasure_during_the_check_of_a_file_is_not_postponed(tmp_path):
+    stored = StoredShard(tmp_path)
+    node, (assignment,) = stored.node, stored.node.database.list_round_range(1, 2)
+    node.database.delete_assignment(assignment.position)
+    node.database.add_unassigned(assignment.key, stored.path.stat().st_size, None, 0)
+
+    async def commit_erasure(*arguments):
+        node.replica.erased_blobs.add(stored.blob)
+        node.replica.erased_roots.add(stored.blob.shard_root)
+        node.database.expedite_unassigned(stored.blob)
+
+    async def run_two_passes():
+        node.fetch_entry, collector = commit_erasure, Collector(node)
+        await collector.collect_garbage()
+        assert stored.path.exists()
+        await collector.collect_garbage()
+
+    asyncio.run(run_two_passes())
+    assert not stored.path.exists()

@@ -242,7 +242,7 @@ class Collector:
         )
         round_numbers = {key.task: node.replica.get_round_number(key.task) for key, _ in queue}
         shards = [shard for shard in queue if shard.key not in node.incoming]
-        unknown = []
+        unknown, erasure_count = [], len(node.replica.erased_blobs)
         for key, entry in shards:
             await node.pacer.wait_for_budget("maintenance", 0)
             verdict = decide_collection(key, node.node_id, entry, config, round_numbers[key.task])
@@ -261,6 +261,10 @@ class Collector:
         for key in unknown:
             with self._postpone_on_failure(key):
                 await self._check_with_ledger(node.ledger, key)
+        if len(node.replica.erased_blobs) > erasure_count:
+            # A verdict of this pass may have postponed a file after its erasure had made it due.
+            for key in (key for key, _ in shards if key.shard_root in node.replica.erased_roots):
+                self._database.postpone_unassigned(key, 0)
         if not shards:
             await sleep_until_tick(COLLECTION_INTERVAL_SECONDS)
 
