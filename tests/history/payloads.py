@@ -134,10 +134,10 @@ class PayloadStore:
         temporary_path.write_bytes(payload)
         temporary_path.replace(self.directory / compute_fingerprint(payload))
 
-    def save_tag(self, tag, payload):
-        """Record that a masked statement with this `adapter_fingerprint` is one of `payload`."""
+    def save_tag(self, tag, fingerprint):
+        """Record that a masked statement with this `adapter_fingerprint` is one of that adapter."""
         (directory := self.directory.with_name("tags") / tag).mkdir(parents=True, exist_ok=True)
-        (directory / compute_fingerprint(payload)).touch()
+        (directory / fingerprint).touch()
 
     def resolve_tag(self, tag):
         return next((path.name for path in (self.directory.with_name("tags") / tag).glob("*")), tag)

@@ -39,6 +39,12 @@ def _describe_log(entries):
     return {"count": len(entries), "digest": compute_json_digest([entry.to_json() for entry in entries])}
 
 
+def save_tags(directory, home, fingerprint):
+    """Record the adapter's tag under each secret that `home` has now."""
+    for tag in list_adapter_tags(home, bytes.fromhex(fingerprint)):
+        PayloadStore(directory).save_tag(tag.hex(), fingerprint)
+
+
 class Recorder:
     """A recorder of one client's calls. `labels` are added to the arguments of every event."""
 
@@ -58,9 +64,8 @@ class Recorder:
         """
         payload = encode_payload(tensors)
         if self.client.home.genesis.config.is_masked:
-            (store := PayloadStore(self.writer.directory)).save(payload)
-            for tag in list_adapter_tags(self.client.home, bytes.fromhex(compute_fingerprint(payload))):
-                store.save_tag(tag.hex(), payload)
+            PayloadStore(self.writer.directory).save(payload)
+            save_tags(self.writer.directory, self.client.home, compute_fingerprint(payload))
         arguments = {
             "round": round_number,
             "member": self.writer.client,

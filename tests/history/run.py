@@ -19,6 +19,7 @@ from dataclasses import dataclass
 from itertools import cycle
 from pathlib import Path
 
+from fedvault.home.directory import Home
 from fedvault.local_cluster.temporary import create_guarded_directory
 from tests.cluster.harness import run_cluster
 from tests.history.faults import FaultInjector
@@ -27,6 +28,8 @@ from tests.history.lying_system import LyingSystem
 from tests.history.power_loss import LyingPowerLossSystem, PowerLossInjector, PowerLossSystem, mount_volumes
 from tests.history.proxy import run_proxies
 from tests.history.readback import audit_rounds, read_back, replay_rounds, scan_disks
+from tests.history.recorder import save_tags
+from tests.history.records import read_history
 from tests.history.system import System
 from tests.support.masked_rounds import INSPECTORS, MASKED
 
@@ -163,6 +166,11 @@ def _read_tasks(system, replays_rounds):
             replay_rounds(home, directory, task)
         # In this order, the bundle and the payloads never use the disk at the same time.
         audit_rounds(home, directory, task)
+        # A statement can have the tag of a secret that the member created during the call.
+        for event in read_history(directory):
+            if event.operation == "submit":
+                own_home = Home(system.cluster.get_home(event.arguments["member"]))
+                save_tags(directory, own_home, event.arguments["fingerprint"])
         read_back(home, directory, system.lying_members, task)
         scan_disks(home, directory, map(system.cluster.get_data_directory, system.processes), task)
         if directory != shared_events.parent:
