@@ -11,6 +11,7 @@ from fedvault.formats.blobs import Blob, Receipt, ReceiptClaim
 from fedvault.formats.config import Identity
 from fedvault.formats.storage_requests import MAX_SHARD_BODY_BYTES, StoreShardPiece
 from fedvault.runtime.tasks import ConditionWaiters, wait_uninterrupted
+from fedvault.services.storage.assignments import get_position
 from fedvault.services.storage.ingest.shard_drafts import TemporaryShard
 from fedvault.services.storage.ingest.uploads import Admission, UploadRequest, Uploads, get_claim
 from fedvault.services.storage.node import NodeContext
@@ -21,8 +22,8 @@ from fedvault.shards.hashes import verify_shard
 
 # The bodies of one organization's pieces. A session that the node has not yet seen end can hold some.
 MAX_PIECE_BYTES_PER_ORGANIZATION = 8 * MAX_SHARD_BODY_BYTES
-# The pieces of an update or a model stay until its round ends.
-IDLE_REPAIR_SECONDS = 600.0
+# For a repair or an assigned shard, whose request no block refuses. Other pieces stay until their round ends.
+IDLE_UPLOAD_SECONDS = 600.0
 # An aggregator's read waits this long for its chunks, which a forwarder may still be sending.
 CHUNK_WAIT_SECONDS = 5.0
 
@@ -58,8 +59,8 @@ class PartialUploads:
     """The uploads whose chunks are in temporary files. No listing or receipt counts those as shards.
 
     Only aggregators read them, so that a round's reads overlap its slow uploads (journal/2542).
-    One ends with its last chunk, with the block after which its request would be refused, or when its sender
-    needs the quota for another upload. The inventory deletes the files of an earlier process.
+    One ends once any request has stored its shard, with the block after which its request would be refused,
+    or when its sender needs the quota for another upload. The inventory deletes an earlier process's files.
     """
 
     def __init__(self, node: NodeContext, uploads: Uploads) -> None:
@@ -69,11 +70,18 @@ class PartialUploads:
         self._pieces: dict[int, tuple[PartialUpload, range, str]] = {}
         self._piece_bytes: Counter[str] = Counter()
         node.follower.listeners.append(lambda blocks: self._discard_refused_uploads())
+        uploads.on_stored = self._discard_uploads_of_claim
+
+    def _discard_uploads_of_claim(self, claim: ReceiptClaim) -> None:
+        for upload in [item for item in self._partial_uploads.values() if item.admission.claim == claim]:
+            self.discard_upload(upload)
 
     def _discard_refused_uploads(self) -> None:
         for upload in list(self._partial_uploads.values()):
             if self._uploads.find_refusal(upload.peer, upload.request, upload.admission.key):
                 self.discard_upload(upload)
+            elif upload.timer is None:
+                self._restart_timer(upload)
 
     def _end_upload(self, upload: PartialUpload) -> None:
         upload.has_ended = True
@@ -96,9 +104,11 @@ class PartialUploads:
     def _restart_timer(self, upload: PartialUpload) -> None:
         if upload.timer:
             upload.timer.cancel()
-        if upload.admission.purpose == "repair" and not upload.has_ended:
+        admission = upload.admission
+        is_assigned = self._node.replica.is_assigned(get_position(admission.claim.blob.header), admission.key)
+        if (admission.purpose == "repair" or is_assigned) and not upload.has_ended:
             loop = asyncio.get_running_loop()
-            upload.timer = loop.call_later(IDLE_REPAIR_SECONDS, self.discard_upload, upload)
+            upload.timer = loop.call_later(IDLE_UPLOAD_SECONDS, self.discard_upload, upload)
 
     async def _evict_idle_uploads(self, peer: Identity, request: UploadRequest) -> None:
         """Abandoned uploads must not lock their sender out, so the oldest give way to a new one."""
@@ -139,6 +149,10 @@ class PartialUploads:
                 return node.sign_receipt(claim)
             fingerprint = uploads.select_fingerprint(request)
             file = await asyncio.to_thread(node.files.create_temporary, table, claim.shard_index, fingerprint)
+            # Another request may have stored the shard meanwhile, when there was no upload to end.
+            if await self._confirm_file(admission):
+                await asyncio.to_thread(file.discard)
+                return node.sign_receipt(claim)
             if upload_id not in self._partial_uploads:
                 self._partial_uploads[upload_id] = PartialUpload(peer, request, admission, file)
                 self._restart_timer(self._partial_uploads[upload_id])

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeAlias
 
@@ -82,6 +83,8 @@ class Uploads:
         self._stored = LruCache[ReceiptClaim, bool](MAX_RECENT_UPLOAD_BYTES)
         self._upload_counts: Counter[str] = Counter()
         self._writing: dict[ShardKey, asyncio.Event] = {}
+        # Called with the claim of each shard that has become durable, whichever request has delivered it.
+        self.on_stored: Callable[[ReceiptClaim], None] = lambda claim: None
         node.follower.listeners.append(lambda blocks: node.cache.evict_unused(node.replica.state))
 
     def _get_task(self, name: str) -> Head:
@@ -209,6 +212,7 @@ class Uploads:
 
     def record_stored(self, admission: Admission) -> None:
         self._stored.put(admission.claim, True, 0)
+        self.on_stored(admission.claim)
 
     def list_shards(self, peer: Identity, blob: Blob, epoch: int | None) -> ShardListing:
         """List the index of each shard of `blob` whose file is durable, and not known to be damaged."""
@@ -340,6 +344,7 @@ class Uploads:
                     self._writing.pop(key).set()
                 if shard and upload.purpose != "repair":
                     node.cache.put(shard)
+            self.on_stored(upload.claim)
             if upload.purpose == "update" and self._upload_counts.total() == 1:
                 # The model's shard may come next, and every trainer would wait for its page faults.
                 size = len(image.contents)
