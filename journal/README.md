@@ -3,7 +3,7 @@
 Each entry records a problem, the options with their measurements, and the decision, as they were when it was written. Entries are
 not updated, so module names in them may be outdated. [The docs](../README.md) describe the current product.
 
-- The numbers are not chronological. Entries below 100 belong to release 0.1, those from 100 to 499 to release 0.2, and
+- The numbers are not chronological. Entries below 100 belong to release 0.1, those from 100 to 499 to release 0.2,
   those from 500 to 1999 to release 0.3, and later ones to release 0.4.
 - **Holds:** the decision is in force. **Revised:** a later entry changes a part of it. **Superseded:** a later entry replaces it.
 - Figures apply to the commit that was measured, also in an entry that holds.
@@ -14,26 +14,26 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 1. The ledger is Simplex consensus as a pure state machine, and every vote is on disk before it is sent ([10](10-replica-design.md), [11](11-vote-dissemination.md), [2220](2220-records-by-digest.md)).
 2. Each block header commits to a small state, so one validator's proof suffices. "Latest" and "not found" need a quorum ([01](01-state-in-headers.md), [640](640-asking-only-a-quorum.md)).
 3. Each ledger version has its own rules, and old blocks replay under theirs ([101](101-ledger-version-2.md), [500](500-ledger-version-3.md), [2010](2010-ledger-version-4.md)).
-4. A payload is hashed, encrypted and erasure-coded in about 80 slices ([174](174-slices.md), [25](25-shard-encoding.md)).
+4. Any kind of model is one flat vector, which is hashed, encrypted and erasure-coded in about 80 slices ([2420](2420-any-model-as-one-vector.md), [174](174-slices.md), [25](25-shard-encoding.md)).
 5. The sender signs its shards' holders, and reserves the round before it asks for a certificate ([132](132-signed-holders.md), [2072](2072-reservation-order-and-lost-certificates.md)).
 6. A home has one outbox file for each round, and every retry sends it ([2070](2070-one-outbox-file.md)).
-7. Updates are masked by default. Inspectors hold the seeds, and check each norm without reading the update ([2000](2000-masked-rounds.md), [2300](2300-masks-are-the-default.md)).
-8. A masked update's bound comes from medians that the tolerated liars cannot set ([2003](2003-bounds-that-liars-cannot-set.md)).
-9. No adapter enters two sums, and weights that expose an update must be accepted explicitly ([2190](2190-what-colluders-and-inspectors-learn.md), [2222](2222-a-third-privacy-test.md)).
-10. The default rule clips by a bound that knows the members' sizes ([570](570-a-bound-that-knows-the-sizes.md)).
-11. The arithmetic is exact, so aggregators and auditors agree bit for bit ([40](40-segmented-arithmetic.md)).
-12. Each slice has a committee of five, of which three compute and must agree ([175](175-committees.md), [2090](2090-masked-rounds-in-the-coordinator.md)).
-13. Members download a delta, but whole models are stored, and only then certified ([2110](2110-the-model-delta.md), [2381](2381-the-certificate-still-follows-the-shards.md)).
-14. Any kind of model is one flat vector, except to the reader and the writer ([2420](2420-any-model-as-one-vector.md)).
+7. Updates are masked by default, and settings that cannot be masked are refused, never downgraded ([2000](2000-masked-rounds.md), [2300](2300-masks-are-the-default.md)).
+8. Inspectors hold the masks' seeds, and check each norm without reading the update. Only a majority computes, and each can add worker machines ([2000](2000-masked-rounds.md), [2521](2521-a-standby-uses-idle-cores.md), [2522](2522-worker-machines-of-an-inspector.md)).
+9. The default rule clips by a bound that knows the members' sizes. With masks, it comes from medians that the tolerated liars cannot set ([570](570-a-bound-that-knows-the-sizes.md), [2003](2003-bounds-that-liars-cannot-set.md)).
+10. No adapter or near copy enters two sums, and weights that expose an update must be accepted explicitly ([2190](2190-what-colluders-and-inspectors-learn.md), [2222](2222-a-third-privacy-test.md), [2623](2623-near-copies-that-passed.md)).
+11. A client protects its own update: it adds noise to values on a known grid, and refuses a concentrated change or a wrong parent ([2621](2621-dither.md), [2622](2622-concentrated-changes.md), [2620](2620-trainers-check-their-parent.md)).
+12. The arithmetic is exact, so aggregators and auditors agree bit for bit ([40](40-segmented-arithmetic.md)).
+13. Each slice has a committee of five, of which three must agree. Standbys wait for machines that advance, and a slow machine resigns ([175](175-committees.md), [2090](2090-masked-rounds-in-the-coordinator.md), [2540](2540-standbys-wait-for-progress.md), [2544](2544-slow-machines-resign.md)).
+14. Members download a delta, of 8 bits for a large model, but whole models are stored, and only then certified ([2110](2110-the-model-delta.md), [2560](2560-8-delta-bits-by-default.md), [2381](2381-the-certificate-still-follows-the-shards.md)).
 15. Group keys are verifiable and rotate, and a new reader needs two thirds of a task's participants ([100](100-verifiable-group-keys.md), [2030](2030-one-approvals-rule.md)).
 16. Holders repair in turns without a coordinator, and yield to rounds ([28](28-repair.md), [651](651-one-bucket-for-background-work.md)).
-17. A node deletes a shard only for a reason that stays true in every later state ([27](27-collection.md)).
-18. Evidence that the tolerated liars can forge changes nothing ([521](521-forgeable-evidence.md)).
-19. One scheduler limits transfers by the link's queue, and duplicates those that are late ([177](177-transfer-scheduler.md), [680](680-limit-by-queueing-delay.md)).
-20. Every transfer continues from its last verified piece ([2340](2340-transfers-that-continue.md)).
-21. A member has one port, which is also an untrusted gateway for trainers ([2400](2400-one-port.md), [2401](2401-gateways.md)).
+17. A quorum's failed challenges move a shard, and after many such moves its node is declared lost. Evidence that the tolerated liars can forge changes nothing ([2440](2440-a-failed-challenge-moves-a-shard.md), [2640](2640-a-node-that-loses-many-shards.md), [521](521-forgeable-evidence.md)).
+18. A node deletes a shard only for a reason that stays true in every later state ([27](27-collection.md)).
+19. Old shards can move to their member's own S3-compatible bucket, after a verified read-back ([2500](2500-an-archive-for-old-shards.md)).
+20. One scheduler limits transfers by the link's queue, and duplicates those that are late. Every transfer continues from its last verified piece ([177](177-transfer-scheduler.md), [680](680-limit-by-queueing-delay.md), [2340](2340-transfers-that-continue.md)).
+21. A member has one port, which is also an untrusted gateway. Storage nodes add the parity for a slow trainer ([2400](2400-one-port.md), [2401](2401-gateways.md), [2342](2342-nodes-add-the-parity.md)).
 22. A bundle has a round's opening state and blocks, so anyone can replay it offline ([60](60-audit-bundle.md), [2130](2130-replay-of-masked-rounds.md)).
-23. Auditors sign each replay. A dispute marks a model, and stops no round ([270](270-continuous-audit.md)).
+23. Auditors sign each replay. A dispute marks a model, and a false one stops no round ([270](270-continuous-audit.md), [2620](2620-trainers-check-their-parent.md)).
 24. A rollback deletes nothing, and an erasure takes a proposal ([511](511-rollbacks-that-delete-nothing.md), [271](271-erasure.md)).
 25. The integrations state a contract for optimizers, and search nothing in the user's process ([2150](2150-one-rule-for-optimizers.md)).
 
@@ -42,7 +42,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | Entry | Decision or result | Status |
 | --- | --- | --- |
 | [2000 Masked rounds](2000-masked-rounds.md) | Trainers add masks that cancel in the sum, and inspectors check each norm from the seeds. | Holds |
-| [2001 Masking kernels](2001-masking-kernels.md) | One AES-GCM call for each slice and seed; projections by BLAS, and not by an integer library. | Holds |
+| [2001 Masking kernels](2001-masking-kernels.md) | One AES-GCM call for each slice and seed; projections by BLAS, and not by an integer library. | Revised by [2520](2520-masks-by-cbc-decryption.md) |
 | [2002 Where a masked round spends its time](2002-where-a-masked-round-spends-its-time.md) | The phases of full-size masked rounds on separate machines, beside 0.3. | Holds |
 | [2003 Bounds that liars cannot set](2003-bounds-that-liars-cannot-set.md) | Medians cover all listed norms, no scale follows the parent, and a last clip factor at most halves an ordinary update. | Holds |
 | [2004 Bursts on one machine](2004-bursts-on-one-machine.md) | Against 0.3, a masked burst takes 2.5 times as long, bound by CPU time. A plaintext one takes 1.5 times on a stalling disk, and 1.0 in tmpfs. | Holds |
@@ -61,7 +61,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2092 Projections travel before the close](2092-projections-travel-early.md) | The final report has only the hashes of the projections that were sent before. | Holds |
 | [2093 One standby reads ahead](2093-one-standby-reads-ahead.md) | In a masked round, the first standby reads while its machine keeps up, and computes too. The second waits for a timeout. | Revised by [2360](2360-fewer-reads-in-a-burst.md) |
 | [2110 The model delta](2110-the-model-delta.md) | A member verifies a delta by the slice that it gives. A home keeps each task's parent in a file that every read verifies. | Holds |
-| [2111 The end of a masked round](2111-the-end-of-a-masked-round.md) | Members avoid the aggregators that compute last. A model is still stored before it is certified. | Holds |
+| [2111 The end of a masked round](2111-the-end-of-a-masked-round.md) | Members avoid the aggregators that compute last. A model is still stored before it is certified. | Revised by [2561](2561-reads-from-the-sources-that-are-ready.md) |
 | [2130 The replay of masked rounds](2130-replay-of-masked-rounds.md) | A replay needs only the model record's seeds. The history checker recomputes masked models from the plaintext, and found a salt that two adapters shared. | Holds |
 | [2150 One rule for optimizers](2150-one-rule-for-optimizers.md) | Adam, AdamW and SGD keep their state, and any other optimizer is rebuilt or refused. Nothing searches the user's process. | Holds |
 | [2151 The base config, and other reports](2151-the-base-config-and-other-reports.md) | The spec pins the base model's `config.json`, and no transfer is cancelled before `timeout`. | Holds |
@@ -72,7 +72,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2210 A second reading of the tests](2210-second-reading-of-the-tests.md) | A verdict for each deleted or changed test, with nine findings, and the lines of code that the simplifications removed. | Holds |
 | [2220 Records by digest](2220-records-by-digest.md) | Resent records stalled the ledger on slow links. Proposals and repeated forwards now carry digests. | Holds |
 | [2221 Masked rounds on separate machines, by change](2221-masked-rounds-on-separate-machines.md) | Stock and jumbo hosts, failures, and members as inspectors. | Holds |
-| [2222 A third test of the privacy](2222-a-third-privacy-test.md) | A recovery repeated pair seeds, and few changed values were readable. A sum of 16-bit updates can be separated. | Holds |
+| [2222 A third test of the privacy](2222-a-third-privacy-test.md) | A recovery repeated pair seeds, and few changed values were readable. A sum of 16-bit updates can be separated. | Revised by [2621](2621-dither.md) |
 | [2300 Masks are the default](2300-masks-are-the-default.md) | Settings that cannot be masked are refused, never downgraded. Tests run masked unless a marker says why not. | Holds |
 | [2301 The masked demo in 24 GB](2301-the-masked-demo-in-24-gb.md) | A node's cache and idle buffers follow its share of the host's memory. | Holds |
 | [2320 The upload starts first](2320-the-upload-starts-first.md) | The projection, the approvals and the reservation run beside a masked upload, which leaves 4 round trips and 8 syncs. | Holds |
@@ -102,7 +102,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2460 A second reading of the tests, after masks became the default](2460-a-second-reading-of-the-tests.md) | Forged updates, failed writes and faulty relays ran only in plaintext, and the simulator sent no outline. They now run, and pass. | Holds |
 | [2461 A second reading of moved shards](2461-a-second-reading-of-moved-shards.md) | Four rules of a node's state had lost their tests, and have them again. Five faults of the new rules were reproduced. | Holds |
 | [2422 The initial bound and the delta of running statistics](2422-the-initial-bound-of-running-statistics.md) | Such a model's default bound is at least 32, and 8 bits are refused. No default suits every adapter. | Holds |
-| [2423 Near copies with dominant values](2423-near-copies-with-dominant-values.md) | The radius follows the values that a few outliers dominate. SGD after a rollback stays refused. | Holds |
+| [2423 Near copies with dominant values](2423-near-copies-with-dominant-values.md) | The radius follows the values that a few outliers dominate. SGD after a rollback stays refused. | Revised by [2623](2623-near-copies-that-passed.md) |
 | [2440 A failed challenge moves a shard](2440-a-failed-challenge-moves-a-shard.md) | Only an outage loses a node, which returns without a wait. A quorum's failed challenges move one shard. | Revised by [2640](2640-a-node-that-loses-many-shards.md) |
 | [2640 A node that loses many shards](2640-a-node-that-loses-many-shards.md) | After 16 moved shards, a member's next lost shard gets its node declared. A member adds less to the ledger than in 0.3. | Holds |
 | [2641 Checks of release 0.4](2641-checks-of-release-0-4.md) | 147 of 149 old reproductions pass, as do a pilot and the history checker with 10 members. Two runs with 40 did not finish. | Holds |
