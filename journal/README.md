@@ -119,15 +119,16 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2582 The rate of a very slow link](2582-the-rate-of-a-very-slow-link.md) | Completed transfers measure it, so waiting ones are not duplicated. | Holds |
 | [2583 A large upload on a busy host](2583-a-large-upload-on-a-busy-host.md) | Large shards start at once, and the checks of the values run beside them. | Holds |
 | [2584 A client's writes, and a round of 2 GB](2584-a-clients-writes-and-a-round-of-2-gb.md) | The outbox and the model's copy cost no time here. No process needs 1 GB. | Holds |
-| [2620 Trainers check their parent](2620-trainers-check-their-parent.md) | A trainer recomputes a masked model that is disputed or has moved too far, and submits nothing on a wrong one. | Holds |
-| [2621 Dither](2621-dither.md) | A sender adds noise to 16-bit values and to Adam's first step, so that no sum separates them. | Holds |
-| [2622 Concentrated changes](2622-concentrated-changes.md) | A client refuses a change whose 256 largest values leave under a quarter of its norm. | Holds |
+| [2620 Trainers check their parent](2620-trainers-check-their-parent.md) | A trainer recomputes a masked model that is disputed or has moved too far, and submits nothing on a wrong one. | Revised by [2628](2628-ordinary-training-comes-first.md) |
+| [2621 Dither](2621-dither.md) | A sender adds noise to 16-bit values and to Adam's first step, so that no sum separates them. | Revised by [2628](2628-ordinary-training-comes-first.md) |
+| [2622 Concentrated changes](2622-concentrated-changes.md) | A client refuses a change whose 256 largest values leave under a quarter of its norm. | Revised by [2628](2628-ordinary-training-comes-first.md) |
 | [2623 Near copies that passed](2623-near-copies-that-passed.md) | Comparisons ignore momentum, cover exports and restored homes, and integrations randomize a repeated direction. | Holds |
 | [2624 Unequal weights](2624-unequal-weights.md) | An absent trainer's bound leaves the others a fine step. Round 1 stays coarse. | Holds |
 | [2660 A long repair beside rounds](2660-a-long-repair-beside-rounds.md) | 8 lost nodes were repaired in 647 s on separate machines, at half of the links' limit. Bursts took 17% longer. | Holds |
 | [2625 Keyed adapter fingerprints](2625-keyed-adapter-fingerprints.md) | Statements and queries have a keyed hash of a masked adapter, so the ledger confirms no guess. | Holds |
 | [2626 Recoveries with absent validators](2626-recoveries-with-absent-validators.md) | Ordinary restarts count toward the end of a masked round, so absent validators cannot keep it open. | Superseded by [2627](2627-every-validator-reports-a-recovery.md) |
 | [2627 Every validator reports a recovery](2627-every-validator-reports-a-recovery.md) | Ordinary restarts end no round. The operators order a recovery on intact validators too. | Holds |
+| [2628 Ordinary training comes first](2628-ordinary-training-comes-first.md) | Three privacy rules that refused or degraded ordinary training are narrower. All noise is logged. | Holds |
 | [2500 An archive for old shards](2500-an-archive-for-old-shards.md) | A file is deleted after a verified read-back. An outage is no damage, and a half-full disk moves shards sooner. | Holds |
 | [2600 Where the fixed costs go](2600-where-the-fixed-costs-go.md) | A filter in memory proves ledger keys absent. Messages and signature checks keep both CPU goals out of reach. Slow links no longer stalled a burst. | Holds |
 

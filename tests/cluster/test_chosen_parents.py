@@ -1,17 +1,20 @@
 """A trainer submits no masked update on a model that a lying committee has chosen."""
 
 import dataclasses
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from unittest import mock
 
 import numpy as np
 import pytest
 
-from fedvault import RefusedError
+from fedvault import RefusedError, UnavailableError
 from fedvault.audit.online.watch import Finding, sign_result
 from fedvault.client.submitting import model_replays
+from fedvault.integrations.participant import Participant
 from fedvault.services.aggregator.workspace import Workspace
 from tests.cluster.governance_support import execute_proposal
-from tests.cluster.harness import TIMEOUT, write_sliced_layout
+from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
 from tests.support import faulty_aggregators
 from tests.support.faulty_rounds import MANUAL_CLOSE
 from tests.support.faulty_servers import record_fault, run_faulty, wrap_method
@@ -93,3 +96,34 @@ def test_false_dispute_of_one_replayer_hides_no_distant_model(cluster):
     certify_wrong_model(cluster, faulty_aggregators.attest_wrong_sum)
     with pytest.raises(RefusedError, match="on model 2 or a descendant"):
         MaskedRound(cluster).submit_updates([MEMBER])
+
+
+def test_trainer_that_cannot_read_the_previous_model_submits_nothing(cluster):
+    MaskedRound(cluster).finish()
+    certify_wrong_model(cluster, faulty_aggregators.attest_wrong_sum)
+    cluster.delete_from_home(MEMBER, "cache/model-checks")
+    with (
+        mock.patch.object(model_replays, "read_model_payload", side_effect=UnavailableError("withheld")),
+        pytest.raises(UnavailableError, match="cannot measure the change of model 2"),
+    ):
+        MaskedRound(cluster).submit_updates([MEMBER])
+    assert cluster.get_client().get_round().updates == []
+
+
+@pytest.mark.parametrize("options", [("--dismiss-dispute", "auditor-0"), ("--rollback", 0)])
+def test_integration_continues_once_a_dispute_of_an_erased_round_is_resolved(create_cluster, caplog, options):
+    cluster = create_cluster(aggregation={"privacy": "masked"}, allow_erasure=True)
+    cluster.run_round()
+    parent, auditor = cluster.run_round(), cluster.get_client()
+    execute_proposal(cluster, "--erase", 1, "member-01")
+    auditor.run(sign_result(auditor.session, "default", 1, Finding("disputed", "false")), TIMEOUT)
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
+        participant.join()
+        with ThreadPoolExecutor(1) as executor:
+            result = executor.submit(participant.complete_round, 3, cluster.create_update(MEMBER, 3, parent))
+            wait_until(lambda: "waiting for a rollback" in caplog.text)
+            execute_proposal(cluster, *options)
+            if is_dismissed := options[0] == "--dismiss-dispute":
+                wait_until(lambda: auditor.get_round(3).updates)
+                cluster.run_round(cluster.members[:3])
+            assert result.result().round_number == (3 if is_dismissed else 0)

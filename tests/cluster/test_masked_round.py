@@ -121,6 +121,11 @@ def test_two_masked_tasks_run_at_once(create_cluster):
         for member in cluster.members:
             for current in rounds:
                 current.submit_updates([member])
+        for member, update in rounds[1].updates.items():
+            # The sender dithers each value of this float16 task by up to half a unit.
+            opened = cluster.get_client(member, "second").open_update(rounds[1].number).tensors
+            np.testing.assert_allclose(flatten_tensors(opened), flatten_tensors(update), 2**-11, 1e-6)
+            rounds[1].updates[member] = opened
         for current in rounds:
             current.check_model()
 

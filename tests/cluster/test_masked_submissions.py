@@ -452,6 +452,29 @@ def test_update_whose_change_is_nearly_all_in_a_few_values_is_refused(cluster):
         return client.submit_update(split_values(parent, values), parent=parent, timeout=TIMEOUT)
 
     for count in (1, 200, 400):
-        with pytest.raises(InvalidInputError, match="of its change's norm outside its 256 largest values"):
+        with pytest.raises(InvalidInputError, match="values beyond weight decay, expected 1024"):
             submit_changes(count)
     assert submit_changes(600).round_number == 1
+
+
+def test_training_with_outlier_features_is_saved_with_a_warning(cluster, caplog):
+    """SGD changes each weight of a classifier in proportion to its feature."""
+    client = cluster.get_client(MEMBER)
+    parent = client.get_model()
+    values = flatten_tensors(parent.tensors)
+    change = np.random.default_rng(0).normal(0, 1e-5, len(values))
+    change[-16:] *= 1000
+    assert client.submit_update(split_values(parent, values + change), parent=parent, timeout=TIMEOUT)
+    assert "so an inspector may estimate those" in caplog.text
+
+
+def test_sender_logs_its_noise_and_a_coarse_rounding(cluster, caplog):
+    parent, generator = cluster.get_client().get_model(), np.random.default_rng(0)
+    values = flatten_tensors(parent.tensors)
+    changes = generator.normal(0, 1e-4, len(values))
+    expected = [(changes, []), (np.sign(changes) / 1000, ["gets noise"]), (changes / 5000, ["step rounds"])]
+    for member, (change, phrases) in zip(cluster.members, expected, strict=False):
+        caplog.clear()
+        update = split_values(parent, values + change)
+        cluster.get_client(member).submit_update(update, parent=parent, timeout=TIMEOUT)
+        assert [item for item in ("gets noise", "step rounds") if item in caplog.text] == phrases

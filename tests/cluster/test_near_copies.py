@@ -145,3 +145,48 @@ def test_integration_with_sgd_continues_after_a_rollback(create_cluster, privacy
     error = np.linalg.norm(actual - expected) / np.linalg.norm(expected)
     assert 0.5 < error < 0.65 if privacy == "masked" else error == 0
     assert actual @ expected / (expected @ expected) == pytest.approx(1, abs=0.1)
+
+
+def test_steady_training_of_a_converged_model_is_saved(create_cluster):
+    """Each site's change is the same in every round, and 50 times as large as their mean."""
+    cluster = create_cluster(aggregation={"privacy": "masked"})
+    model = cluster.get_client().get_model()
+    for number in (1, 2, 3):
+        for member, factor in zip(cluster.members, (1, -1, 1, -0.92), strict=True):
+            update = {
+                name: values + np.random.default_rng(0).normal(0, 1e-3, values.shape).astype("f4") * factor
+                for name, values in model.tensors.items()
+            }
+            cluster.get_client(member).submit_update(update, parent=model, timeout=TIMEOUT)
+        model = cluster.get_client().wait_for_model(number, timeout=TIMEOUT)
+        assert len(model.manifest.inputs) == len(cluster.members)
+
+
+@pytest.mark.parametrize("training", ["sign_step", "bfloat16", "float32"])
+def test_integration_dithers_a_grid_around_the_momentum_and_still_refuses_its_repeat(
+    create_cluster, caplog, training
+):
+    cluster = create_cluster(plan={"momentum": 0.8}, aggregation={"privacy": "masked"})
+    parent = cluster.run_round()
+
+    def train_tensor(values):
+        change = np.random.default_rng(0).normal(0, 1e-3, values.shape).astype(np.float32)
+        if training == "bfloat16":
+            rounded = values.astype(get_dtype("bfloat16"))
+            change = (rounded + change).astype(rounded.dtype).astype(np.float32) - rounded
+        return values + (np.sign(change) * np.float32(1e-3) if training == "sign_step" else change)
+
+    with closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant:
+        participant.join()
+        update = {name: train_tensor(values) for name, values in participant.start_tensors.items()}
+        for member in cluster.members[1:]:
+            other = cluster.create_update(member, 2, parent)
+            cluster.get_client(member).submit_update(other, parent=parent, timeout=TIMEOUT)
+        participant.complete_round(2, update)
+        saved = cluster.get_client(MEMBER).open_update(2).tensors
+        noise = np.mean(np.abs(flatten_tensors(saved) - flatten_tensors(update)))
+        low, high = {"sign_step": (2e-4, 3e-4), "bfloat16": (2e-6, 1e-4), "float32": (0, 1e-7)}[training]
+        assert low <= noise < high and ("noise of up to" in caplog.text) == (training != "float32")
+        execute_proposal(cluster, "--rollback", 1)
+        with pytest.raises(RepeatedUpdateError):
+            participant.complete_round(participant.join(4).next_round, update)

@@ -27,3 +27,13 @@ def test_small_running_variance_survives_beside_a_changed_weight():
     apply_delta(parent, delta, model := np.empty_like(parent), 16)
     if (ratio := model[1] / expected[1]) > 1.1:
         raise KnownIssueError(f"the variance is {ratio:.1f} times the mean of the updates")
+
+
+@known_issue
+def test_tiny_changes_of_a_large_model_survive_the_first_round():
+    round_ = MaskedArithmetic(*create_config([1] * 4, (2**20,)))
+    updates = {name: round_.create_update(index, 2e-7) for index, name in enumerate(round_.names)}
+    model = round_.compute_model({name: round_.mask_update(name, item) for name, item in updates.items()})
+    expected = np.mean(list(updates.values()), axis=0, dtype=np.float64)
+    if (error := np.linalg.norm(model - expected) / np.linalg.norm(expected - round_.parent)) > 0.1:
+        raise KnownIssueError(f"the model's change has a relative error of {error:.2f}")

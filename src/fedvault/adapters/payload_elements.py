@@ -58,6 +58,13 @@ def _wrap_payload(layout: PayloadLayout, payload: PayloadBytes) -> dict[str, _Pa
     }
 
 
+def locate_statistics(spec: AdapterSpec) -> list[range]:
+    """Return the indexes of the elements that are running statistics."""
+    model_format = get_model_format(spec)
+    names = {*model_format.scale_exponents, *model_format.nonnegative}
+    return [range(start, end) for name, _, start, end in PayloadLayout(spec).ranges if name in names]
+
+
 def convert_payload(spec: AdapterSpec, payload: PayloadBytes, dtype: str) -> PayloadReader:
     """Return a payload of `spec` in `dtype`. A read raises InvalidInputError if its conversion is lossy."""
     return PayloadReader(_wrap_payload(PayloadLayout(spec), payload), PayloadLayout(spec, dtype), {})

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from fedvault.client.api import Client
 from fedvault.client.results import Certificate, Model
 from fedvault.client.submitting.near_copies import NearCopyError, ScaledCopyError
+from fedvault.client.submitting.parent_checks import WrongParentError, wait_for_resolution
 from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, UnavailableError
 from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.plans import Plan, parse_plan
@@ -26,10 +27,12 @@ from fedvault.integrations.updates import (
     add_momentum,
     check_changed,
     convert_update,
+    dither_change,
     randomize_change,
 )
 from fedvault.ledger.heads import Head
 from fedvault.ledger.training.retractions import list_ancestor_rounds
+from fedvault.masking.seeds import derive_dither_key
 from fedvault.runtime.arguments import RoundNumber, check_arguments
 
 T = TypeVar("T")
@@ -172,9 +175,10 @@ class Participant:
                 "complete_round returned last"
             )
         start_time = time.monotonic()
-        update = convert_update(tensors, self.spec)
+        update: Tensors = convert_update(tensors, self.spec)
         for untrained in (self._parent.checkpoint_tensors, self.start_tensors):
             check_changed(update, untrained)
+        update = self._dither_after_momentum(update, self._parent)
         submit = partial(self._client.submit_update, parent=self._parent, max_round=round_number)
         try:
             self._submit_update(
@@ -186,6 +190,18 @@ class Participant:
             self._submit_update(round_number, lambda timeout: submit(randomized, timeout=timeout))
         self.deadline.submission_seconds = time.monotonic() - start_time
         return self.join(round_number + 1)
+
+    def _dither_after_momentum(self, update: Tensors, parent: Model) -> Tensors:
+        """The key depends only on the parent, so the noise makes no repeated training look new."""
+        if not (
+            parent.plan.momentum
+            and self.spec.dtype == "float32"
+            and self._client.session.ledger.head.round_config.is_masked
+        ):
+            return update
+        secret = self._client.home.load_secrets("decryption")[0]
+        key = derive_dither_key(secret, b"", bytes.fromhex(parent.fingerprint))
+        return dither_change(update, self.start_tensors, self.spec, key)
 
     def _find_retraction(self, trained_round: int) -> str | None:
         parent = self._parent
@@ -260,6 +276,17 @@ class Participant:
         updates = self._retry(lambda timeout: client.get_round(number, timeout=timeout)).updates
         return any(item.member == client.home.name for item in updates)
 
+    def _submit_on_valid_parent(
+        self, submit: Callable[[float | None], Certificate | None], timeout: float | None
+    ) -> Certificate | None:
+        """A round on a refused parent gets no update, so it would not end after a dispute's dismissal."""
+        while True:
+            try:
+                return submit(timeout)
+            except WrongParentError as error:
+                _logger.warning("waiting for a rollback or the dismissal of a dispute: %s", error)
+                self._client.run(wait_for_resolution(self._client.session, error.head), timeout)
+
     def _submit_update(
         self,
         round_number: int,
@@ -269,7 +296,7 @@ class Participant:
     ) -> bool:
         """Return False if `submit` had no update. Return True if it is saved, or has missed its round."""
         try:
-            if self._retry(submit) is None:
+            if self._retry(partial(self._submit_on_valid_parent, submit)) is None:
                 return False
             _logger.info("round %d: the update is saved", round_number)
         except RefusedError as error:

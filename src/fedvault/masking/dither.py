@@ -1,4 +1,4 @@
-"""Noise that takes an update's values off a grid that everybody knows (journal/2621).
+"""Noise that takes an update's values off a grid that everybody knows (journal/2621 and 2628).
 
 A sum has more bits than a few changes on such a grid, so different weights would keep them apart in it.
 """
@@ -12,15 +12,15 @@ from numpy.typing import NDArray
 
 from fedvault.masking.sender import ElementReader
 
-# The grid is inferred from the first SAMPLE_ELEMENTS of each ROW_ELEMENTS values.
+# The grid is inferred from the first SAMPLE_ELEMENTS of each ROW_ELEMENTS values, or from all of one block.
 ROW_ELEMENTS, SAMPLE_ELEMENTS = 1024, 32
 _BLOCK_ELEMENTS = 2**19
 # The bits of a float32's significand that each 16-bit dtype lacks, and the least normal float16.
 BFLOAT16_BITS, FLOAT16_BITS, _MIN_FLOAT16 = 16, 13, 2.0**-14
-# In a sample of a sign update, half of the changes are within this fraction of the largest.
-SIGN_TOLERANCE = 0.1
-# Such samples have at least this share of a sign update's squared steps, so weight decay counts for little.
-MIN_SIGN_SHARE = 0.25
+# Half of a sign update's squared norm is in changes within this fraction of one step. The rounding of a
+# 16-bit value adds one unit, up to the second fraction.
+SIGN_TOLERANCE, MAX_SIGN_TOLERANCE = 0.01, 0.1
+_MAX_SIGN_SAMPLES = 2**16
 # Fewer changes of a sample could be on a 16-bit grid by chance.
 MIN_OFFSET_CHANGES = 8
 # The width of a sign update's noise, as a fraction of each change.
@@ -44,34 +44,39 @@ def _compute_units(values: NDArray[np.float32], missing_bits: int) -> NDArray[np
     return units
 
 
-def _read_samples(elements: ElementReader) -> NDArray[np.float32]:
+def _read_samples(elements: ElementReader, stride: int) -> NDArray[np.float32]:
     def read_block(start: int) -> NDArray[np.float32]:
         block = elements[start : start + _BLOCK_ELEMENTS]
-        rows = block[: len(block) - len(block) % ROW_ELEMENTS].reshape(-1, ROW_ELEMENTS)
+        rows = block[: len(block) - len(block) % stride].reshape(-1, stride)
         return rows[:, :SAMPLE_ELEMENTS].astype(np.float32)
 
     return np.concatenate(list(map(read_block, range(0, len(elements), _BLOCK_ELEMENTS))))
 
 
-def _count_missing_bits(samples: NDArray[np.float32]) -> int:
-    """Return BFLOAT16_BITS or FLOAT16_BITS if the values of any sample have that dtype, and else 0."""
+def _count_missing_bits(samples: NDArray[np.float32], parent: NDArray[np.float32]) -> int:
+    """Return BFLOAT16_BITS or FLOAT16_BITS if the values of any changed sample have that dtype, else 0."""
     masks = np.bitwise_or.reduce(samples.view(np.uint32), axis=1)
     # A constant such as 0 or 1 is exact in every dtype.
-    masks = masks[(masks % 2**FLOAT16_BITS == 0) & (samples[:, 0] != samples[:, 1])]
-    if not len(masks):
+    rows = (masks % 2**FLOAT16_BITS == 0) & (samples[:, 0] != samples[:, 1])
+    if not len(masks := masks[rows][(samples[rows] != parent[rows]).any(axis=1)]):
         return 0
     return FLOAT16_BITS if (masks % 2**BFLOAT16_BITS).any() else BFLOAT16_BITS
 
 
-def _find_sign_step(changes: NDArray[np.float32]) -> float:
-    """Return about the learning rate if `changes` are those of Adam's first step, and else 0."""
-    steps = (magnitudes := np.abs(changes)).max(axis=1)
-    counts = np.count_nonzero(magnitudes > (1 - SIGN_TOLERANCE) * steps[:, None], axis=1)
-    rows, squares = changes[is_sign_row := 2 * counts >= SAMPLE_ELEMENTS], np.square(steps, dtype=np.float64)
-    has_both_signs = rows.min(initial=0) < 0 < rows.max(initial=0)
-    if not has_both_signs or squares[is_sign_row].sum() < MIN_SIGN_SHARE * squares.sum():
+def _find_sign_step(samples: NDArray[np.float32], changes: NDArray[np.float32], missing_bits: int) -> float:
+    """Return the learning rate if `changes` are those of Adam's first step, and else 0."""
+    if not len(indexes := np.flatnonzero(changes)):
         return 0.0
-    return float(np.abs(rows).max())
+    indexes = indexes[:: len(indexes) // _MAX_SIGN_SAMPLES + 1]
+    samples, changes = samples.ravel()[indexes], changes.ravel()[indexes]
+    magnitudes = np.abs(changes, dtype=np.float64)
+    sums = np.square(ordered := np.sort(magnitudes)).cumsum()
+    step = ordered[np.argmax(sums >= sums[-1] / 2)]
+    units = _compute_units(samples, missing_bits) if missing_bits else 0
+    tolerance = np.minimum(SIGN_TOLERANCE * step + units, MAX_SIGN_TOLERANCE * step)
+    steps = changes[np.abs(magnitudes - step) <= tolerance]
+    has_both_signs = len(steps) >= SAMPLE_ELEMENTS and steps.min() < 0 < steps.max()
+    return float(step) if has_both_signs and 2 * np.square(steps, dtype=np.float64).sum() >= sums[-1] else 0.0
 
 
 def _restore_training(
@@ -87,15 +92,25 @@ def _restore_training(
 
 
 def _count_offset_bits(samples: NDArray[np.float32], parent: NDArray[np.float32]) -> int:
-    """Like `_count_missing_bits`, for the values of `_restore_training`."""
+    """Like `_count_missing_bits`, for the values of `_restore_training` in samples that have more bits."""
+    is_inexact = np.bitwise_or.reduce(samples.view(np.uint32), axis=1) % 2**FLOAT16_BITS != 0
     for bit_count in (BFLOAT16_BITS, FLOAT16_BITS):
-        rows = _restore_training(samples[:, 0], parent[:, 0], bit_count)[1] & (samples[:, 0] != samples[:, 1])
+        rows = _restore_training(samples[:, 0], parent[:, 0], bit_count)[1] & is_inexact
+        rows &= samples[:, 0] != samples[:, 1]
         values, start = samples[rows], parent[rows]
         change_counts = np.count_nonzero(np.abs(values - start) > 2.0**-12 * np.abs(start), axis=1)
         is_on_grid = _restore_training(values, start, bit_count)[1].all(axis=1)
         if (is_on_grid & (change_counts >= MIN_OFFSET_CHANGES)).any():
             return bit_count
     return 0
+
+
+def is_16_bit_training(values: NDArray[np.float32], parent: NDArray[np.float32]) -> bool:
+    """Return whether each of the changed `values` has 16 bits, or is a result of `_restore_training`."""
+    is_on_grid = values.view(np.uint32) % 2**FLOAT16_BITS == 0
+    for bit_count in (BFLOAT16_BITS, FLOAT16_BITS):
+        is_on_grid |= _restore_training(values, parent, bit_count)[1]
+    return bool(is_on_grid.all())
 
 
 @dataclass(frozen=True, slots=True)
@@ -118,16 +133,17 @@ class _DitheredElements:
     ) -> NDArray[np.float32]:
         """A value to which `parent` rounds has no noise."""
         if self.missing_bits:
-            units = _compute_units(values, self.missing_bits)
+            widths = _compute_units(values, self.missing_bits)
             is_exact = values.view(np.uint32) & np.uint32(2**self.missing_bits - 1) == 0
-            units *= is_exact & (2 * np.abs(values - parent) > units)
-            return units
+            widths *= is_exact & (2 * np.abs(values - parent) > widths)
+        else:
+            widths = np.zeros_like(values)
         if self.offset_bits:
             trained, is_on_grid = _restore_training(values, parent, self.offset_bits)
             units = _compute_units(trained, self.offset_bits)
             units *= is_on_grid & (values != parent)
-            return units
-        return np.zeros_like(values)
+            np.maximum(widths, units, out=widths)
+        return widths
 
     def __getitem__(self, elements: slice, /) -> NDArray[np.float32]:
         values, parent = self.update[elements].astype(np.float32), self.parent[elements]
@@ -138,7 +154,7 @@ class _DitheredElements:
             widths = self._compute_16_bit_widths(values, parent)
             if self.sign_step:
                 magnitudes = np.abs(values - parent)
-                magnitudes *= magnitudes <= (1 + SIGN_TOLERANCE) * self.sign_step
+                magnitudes *= magnitudes <= (1 + MAX_SIGN_TOLERANCE) * self.sign_step
                 for item in self.statistics:
                     magnitudes[max(item.start - start, 0) : max(item.stop - start, 0)] = 0
                 np.maximum(widths, magnitudes * np.float32(SIGN_NOISE_WIDTH), out=widths)
@@ -154,9 +170,26 @@ def dither_update(
     The noise of a 16-bit value is as wide as its rounding interval, also if the payload has it as a float32.
     `statistics` are the indexes of running statistics, which no optimizer changes.
     """
-    samples, parent_samples = _read_samples(update), _read_samples(parent)
+    stride = ROW_ELEMENTS if len(update) > _BLOCK_ELEMENTS else SAMPLE_ELEMENTS
+    samples, parent_samples = _read_samples(update, stride), _read_samples(parent, stride)
     with np.errstate(all="ignore"):
-        bit_count = _count_missing_bits(samples)
-        offset_bits = 0 if bit_count else _count_offset_bits(samples, parent_samples)
-        grid = bit_count, _find_sign_step(samples - parent_samples), offset_bits
+        missing_bits = _count_missing_bits(samples, parent_samples)
+        offset_bits = _count_offset_bits(samples, parent_samples)
+        changes = samples - parent_samples
+        for item in statistics:
+            changes[item.start // stride : (item.stop - 1) // stride + 1] = 0
+        sign_step = _find_sign_step(samples, changes, missing_bits or offset_bits)
+    grid = missing_bits, sign_step, offset_bits
     return _DitheredElements(update, parent, key, statistics, *grid) if any(grid) else update
+
+
+def describe_noise(elements: ElementReader) -> str | None:
+    """Return the user's warning for a result of `dither_update`, or None if that has no noise."""
+    if not isinstance(elements, _DitheredElements):
+        return None
+    if not elements.sign_step:
+        return "the update's changed 16-bit values get noise of up to half a unit in the last place"
+    return (
+        "the update gets noise of up to half of each change, because a sum would not hide its equal steps of "
+        f"{elements.sign_step:.3g}, as in Adam's first step. Train more steps in a round to avoid that"
+    )

@@ -30,6 +30,9 @@ from fedvault.masking.seeds import (
 )
 from fedvault.masking.streams import Words, add_masks
 
+# A rounding error above this fraction of the change's norm is measured, and reported to the user.
+MAX_ROUNDING_ERROR = 0.1
+
 
 class ElementReader(Protocol):
     """Flat elements, such as an array."""
@@ -61,6 +64,11 @@ class _Delta:
             values = self._compute_values(index)
             return float(np.square(values, values).sum())
 
+    def sum_squared_errors(self, multiplier: float, index: int) -> float:
+        with np.errstate(under="ignore"):
+            values = self._compute_values(index) * multiplier
+            return float(np.square(values - np.rint(values)).sum())
+
     def quantize_slice(self, multiplier: float, index: int) -> Words:
         with np.errstate(under="ignore"):
             values = self._compute_values(index)
@@ -85,7 +93,7 @@ class UpdateMasker:
     `pair_words` is the sum of `list_pair_masks` for any number of the first slices. It only saves time.
 
     `masking` lacks the attempt and the projection, which depend on the whole payload. Only inspectors may
-    get `seeds`.
+    get `seeds`. `rounding_error` is relative to the norm, and may be 0 instead of up to MAX_ROUNDING_ERROR.
     """
 
     def __init__(
@@ -108,6 +116,11 @@ class UpdateMasker:
         norm = round_norm(math.sqrt(math.fsum(map_function(delta.sum_squares, range(layout.slice_count)))))
         clip_factor = parameters.select_clip_factor(member, norm)
         multiplier = parameters.compute_multiplier(member, clip_factor)
+        self.rounding_error = 0.0
+        # The expected norm of the errors is at most sqrt(element_count / 12), so most updates skip the pass.
+        if 0 < MAX_ROUNDING_ERROR * norm * multiplier < math.sqrt(layout.element_count / 12):
+            errors = map_function(partial(delta.sum_squared_errors, multiplier), range(layout.slice_count))
+            self.rounding_error = math.sqrt(math.fsum(errors)) / (norm * multiplier)
         self._quantize_slice = partial(delta.quantize_slice, multiplier)
         self._limit = parameters.compute_limit(member, norm, clip_factor)
         salt = derive_salt(secret, context, adapter_fingerprint, norm, clip_factor)

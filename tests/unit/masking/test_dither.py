@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fedvault.adapters.payload import get_dtype
-from fedvault.masking.dither import dither_update
+from fedvault.masking.dither import describe_noise, dither_update
 
 COUNT = 2**13
 
@@ -94,6 +94,15 @@ def test_16_bit_change_of_an_unrounded_parent_has_noise(dtype):
     units = np.spacing(np.abs(trained).astype(get_dtype(dtype))).astype(np.float32)
     noise = np.abs(read_dithered(update, parent) - update) / units
     assert np.median(noise) > 0.2 and np.quantile(noise, 0.999) <= 0.51
+    assert "16-bit values get noise" in describe_noise(dither_update(update, parent, bytes(32)))
+
+
+def test_16_bit_change_of_an_unrounded_parent_has_noise_beside_a_tensor_that_starts_at_zero():
+    parent = create_values(0, 0.02)
+    parent[: COUNT // 2] = 0
+    start = round_values(parent, "bfloat16")
+    update = parent + (round_values(start + create_values(1, 1e-3), "bfloat16") - start)
+    assert np.all((read_dithered(update, parent) != update).reshape(2, -1).mean(axis=1) > 0.9)
 
 
 def test_sign_update_has_noise_although_weight_decay_changes_most_rows():
@@ -101,6 +110,34 @@ def test_sign_update_has_noise_although_weight_decay_changes_most_rows():
     update = parent * np.float32(1 - 1e-5)
     update[:1024] += np.sign(create_values(1, 1))[:1024] * np.float32(1e-3)
     assert np.median(np.abs(read_dithered(update, parent) - update)[:1024]) > 2e-4
+
+
+def test_agreeing_steps_of_adam_have_no_noise():
+    """Ten steps on the features of a frozen encoder gave magnitudes within a few percent."""
+    parent, factors = create_values(0, 0.02), 1 - np.abs(create_values(2, 0.05))
+    update = parent + np.sign(create_values(1, 1)) * np.float32(1e-3) * factors
+    assert np.array_equal(read_dithered(update, parent), update)
+
+
+def test_two_dominant_changes_of_one_magnitude_are_no_sign_update():
+    parent, changes = create_values(0, 0.02), create_values(1, 1e-4)
+    changes[:2] = 0.1, -0.1
+    assert np.array_equal(read_dithered(parent + changes, parent), parent + changes)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
+@pytest.mark.parametrize("repeat_count", [1, 128])
+def test_noise_of_a_sign_update_has_a_warning(dtype, repeat_count):
+    parent = np.tile(create_values(0, 0.01), repeat_count)
+    update = round_values(parent + np.tile(np.sign(create_values(1, 1)), repeat_count) * 1e-3, dtype)
+    assert np.median(np.abs(read_dithered(update, parent) - update[:COUNT])) > 2e-4
+    assert "noise of up to half of each change" in describe_noise(dither_update(update, parent, bytes(32)))
+
+
+def test_frozen_16_bit_values_cause_no_noise_and_no_warning():
+    parent, changes = round_values(create_values(0, 0.02), "float16"), create_values(1, 1e-3)
+    changes[: COUNT // 2] = 0
+    assert describe_noise(dither_update(parent + changes, parent, bytes(32))) is None
 
 
 def test_running_statistics_beside_a_sign_update_have_no_noise():

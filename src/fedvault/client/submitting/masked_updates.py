@@ -1,6 +1,7 @@
 """What a masked round pins, and the masking of an update for it."""
 
 import asyncio
+import logging
 from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING
@@ -16,7 +17,6 @@ from fedvault.client.submitting.updates import NewUpdate
 from fedvault.errors import InvalidInputError
 from fedvault.formats.config import Config
 from fedvault.formats.masking import MaskedRound
-from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.requests import MaskedRoundQuery
 from fedvault.formats.state import RoundState
 from fedvault.ledger.heads import Head
@@ -27,6 +27,8 @@ from fedvault.runtime.tasks import set_stage
 if TYPE_CHECKING:
     from fedvault.masking.rounds import MaskParameters
     from fedvault.masking.sender import UpdateMasker
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,10 +66,10 @@ async def fetch_pinned_round(session: Session, head: Head, state: RoundState) ->
 async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate) -> "UpdateMasker":
     """Equal arguments give equal bytes, also in another process, so a retry is never a conflict."""
     from fedvault.adapters.payload import PayloadLayout
-    from fedvault.adapters.payload_elements import PayloadElements
-    from fedvault.masking.dither import dither_update
+    from fedvault.adapters.payload_elements import PayloadElements, locate_statistics
+    from fedvault.masking.dither import describe_noise, dither_update
     from fedvault.masking.seeds import derive_dither_key
-    from fedvault.masking.sender import UpdateMasker
+    from fedvault.masking.sender import MAX_ROUNDING_ERROR, UpdateMasker
 
     parent, member = await read_parent_payload(session, pinned.state, update), session.home.name
     set_stage("masking the update")
@@ -78,9 +80,7 @@ async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate
     masks = session.take_pair_masks()
     pair_words = masks.get_ready_words() if masks and masks.context == parameters.context else None
     parent_elements = PayloadElements(session.model_layout, parent)
-    model_format = get_model_format(session.definition.spec)
-    names = {*model_format.scale_exponents, *model_format.nonnegative}
-    statistics = [range(start, end) for name, _, start, end in layout.ranges if name in names]
+    statistics = locate_statistics(session.definition.spec)
     key = derive_dither_key(secret, parameters.context, update.fingerprint)
     elements = await asyncio.to_thread(
         dither_update, PayloadElements(layout, update.payload), parent_elements, key, statistics
@@ -88,6 +88,15 @@ async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate
     arguments = parameters, member, secret, elements, parent_elements, update.fingerprint
     create = partial(UpdateMasker, *arguments, pair_words=pair_words)
     masker = await session.kernel_threads.run_kernel(create, MAX_THREAD_COUNT)
+    if warning := describe_noise(elements):
+        logger.warning("%s", warning)
+    if masker.rounding_error > MAX_ROUNDING_ERROR:
+        logger.warning(
+            "the round's step rounds the update's change, whose norm is %.3g, by %.0f%%. The step of round 1 "
+            "follows initial_bound, and later ones follow the previous round's norms",
+            masker.masking.norm,
+            100 * masker.rounding_error,
+        )
     # The tag is no input of the masks, so a retry has the same bytes although a new key has changed it.
     masker.masking = replace(
         masker.masking, adapter_fingerprint=list_adapter_tags(session.home, update.fingerprint)[0]

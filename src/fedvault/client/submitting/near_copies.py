@@ -2,8 +2,7 @@
 
 Two sums with some inputs in common reveal the others by their difference. The ledger refuses only an equal
 fingerprint, and repeated training can differ in its last bits or its step size. Two rounds share a parent
-after a rollback, after a round without a model, and in two tasks. A lying committee can also certify a model
-that almost equals an earlier one.
+after a rollback, after a round without a model, and in two tasks. An old adapter can also name a new parent.
 
 No adapter is uploaded both masked and in plaintext, from any parent, and no near copy of it either.
 
@@ -252,15 +251,21 @@ class NearCopyCheck:
         if earlier[:2] in self._same_parent_updates or not self._involves_masks(earlier):
             return None
         parent, other = await self._get_parent_sketch(), self._parents.get(earlier.round_id)
+        is_same_task = split_round_id(earlier.round_id)[0] == self._session.ledger.task
+        parent_distance = estimate_distance(parent, other.sketch) if other else 0.0
         if (
             other
-            and split_round_id(earlier.round_id)[0] != self._session.ledger.task
-            and estimate_distance(parent, other.sketch) <= EXPORT_FRACTION * estimate_distance(parent)
+            and not is_same_task
+            and parent_distance <= EXPORT_FRACTION * estimate_distance(parent)
             and (error_type := await self._compare_changes(entry, earlier, other.sketch))
         ):
             return error_type
-        change_norm = estimate_distance(entry.sketch, parent)
-        fraction = estimate_distance(entry.sketch, earlier.sketch) / change_norm if change_norm else math.inf
+        distance, change_norm = (estimate_distance(entry.sketch, item) for item in (earlier.sketch, parent))
+        is_continued = is_same_task and not self._privacy_log.has_other_privacy(earlier.fingerprint)
+        # As a model converges, a site's adapters move as little as their parents (journal/2628).
+        if is_continued and not distance <= NEAR_COPY_FRACTION * parent_distance:
+            return None
+        fraction = distance / change_norm if change_norm else math.inf
         return NearCopyError if await self._is_within_radius(fraction) else None
 
     async def _refuse_near_copy(self, earlier: SketchEntry, error_type: type[NearCopyError]) -> None:

@@ -17,7 +17,7 @@ from fedvault.client.session import Session
 from fedvault.client.submitting.masked_updates import PinnedRound
 from fedvault.client.submitting.parents import read_parent_payload, view_elements
 from fedvault.client.submitting.updates import NewUpdate
-from fedvault.errors import FedvaultError, RefusedError
+from fedvault.errors import IntegrityError, RefusedError, UnavailableError
 from fedvault.formats.state import ModelReference
 from fedvault.home.model_checks import ModelCheckFile, ModelChecks
 from fedvault.ledger.heads import Head
@@ -33,6 +33,19 @@ if TYPE_CHECKING:
 MAX_CHANGE_RATIO = 1.5
 
 logger = logging.getLogger(__name__)
+
+
+class WrongParentError(RefusedError):
+    """A refusal that a rollback ends, or the dismissal of one of the disputes at `head`."""
+
+    head: Head
+
+
+async def wait_for_resolution(session: Session, head: Head) -> None:
+    """Return once the round of `head` has ended, or one of its disputes is dismissed."""
+    state, disputes = head.state, set(head.state.disputes)
+    while head.state.round.number == state.round.number and disputes <= set(head.state.disputes):
+        head = await session.ledger.wait_for_head(head.header.height + 1)
 
 
 async def _list_disputed_rounds(session: Session, head: Head, parent_round: int) -> list[list[int]]:
@@ -58,16 +71,22 @@ def _compute_sketch(session: Session, payload: "PayloadBytes", key: bytes) -> by
 
 
 async def _fetch_parent_sketch(session: Session, head: Head, round_number: int, key: bytes) -> bytes | None:
-    """For a round that the home has missed. Its parent may be lost, or date from before the member joined."""
+    """For a round that the home has missed. Return None if the member has no key for its parent."""
     from fedvault.client.submitting.model_replays import read_earlier_model
 
     parent = (await get_round_state(session.ledger, head, round_number)).parent
     assert parent is not None
     try:
         payload = await read_earlier_model(session, parent.round_number, retries=False)
-    except FedvaultError as error:
+    except RefusedError as error:
         logger.warning("cannot measure the change of model %d: %s", round_number, error)
         return None
+    except (IntegrityError, UnavailableError) as error:
+        # Its holders can collude with the committee that has chosen the next model.
+        raise UnavailableError(
+            f"cannot measure the change of model {round_number}, so no masked update is submitted on it: "
+            f"{error}"
+        ) from error
     return await asyncio.to_thread(_compute_sketch, session, payload, key)
 
 
@@ -85,11 +104,13 @@ async def _replay_model(session: Session, head: Head, model: ModelReference) -> 
             return None
         fault = f"it may be wrong, and cannot be recomputed: {error}"
     if fault:
-        raise RefusedError(
+        refusal = WrongParentError(
             f"no masked update is submitted on model {model.round_number} or a descendant, because {fault}. "
             "A sum on such a parent can reveal one member's update; propose a --rollback to an earlier model",
             "conflict",
         )
+        refusal.head = head
+        raise refusal
     return await is_indisputable(session, model.round_number)
 
 

@@ -4,6 +4,7 @@ An adapter does not name its parent, and nothing here infers it: only the caller
 """
 
 import asyncio
+import logging
 from collections.abc import Iterable
 from functools import partial
 from typing import TYPE_CHECKING
@@ -30,6 +31,8 @@ if TYPE_CHECKING:
     from fedvault.adapters.payload import PayloadBytes
     from fedvault.adapters.payload_elements import PayloadElements
     from fedvault.masking.sender import ElementReader
+
+logger = logging.getLogger(__name__)
 
 
 def _create_untrained_error(spec: AdapterSpec, comparison: str) -> InvalidInputError:
@@ -240,7 +243,8 @@ async def check_change_count(session: Session, round_state: RoundState, update: 
 
     spec, parent = session.definition.spec, await read_parent_payload(session, round_state, update)
     elements = view_compared_elements(spec, update.payload), view_compared_elements(spec, parent, "float32")
-    await asyncio.to_thread(check_concentration, *elements)
+    if warning := await asyncio.to_thread(check_concentration, *elements):
+        logger.warning("%s", warning)
 
 
 async def check_named_parents(session: Session, head: Head, update: NewUpdate) -> None:
