@@ -43,3 +43,11 @@ it has also moved by under a tenth of the parents' distance, as an old adapter u
 
 Five lying holders withheld the previous model, and trainers that had missed a round then skipped the check. They now fail with `unavailable`. Those five could already stop a round by withholding its parent.
 And the integrations took the check's refusal for a missed round, so they waited for ever after a dispute's dismissal. They now submit again.
+
+A committee also certified a right model with one invalid shard, which only the auditor got. Trainers took its true dispute for a lie, and ignored its later ones. They now encode the model and each
+update again, and compare the shard roots, before they ignore a replayer. A round with a corrupt payload discredits nobody.
+
+## The parent's rounding
+
+In a 16-bit task with tiny steps, most of a change is the parent's rounding to 16 bits. That is the same in each training, so after a rollback every update was a near copy, also once randomized.
+It is public, so the comparison now projects it out, like the momentum.

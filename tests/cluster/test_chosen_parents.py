@@ -11,8 +11,12 @@ import pytest
 from fedvault import RefusedError, UnavailableError
 from fedvault.audit.online.watch import Finding, sign_result
 from fedvault.client.submitting import model_replays
+from fedvault.formats.blobs import MODEL_MEMBER
 from fedvault.integrations.participant import Participant
+from fedvault.remote.blob_lookup import find_certified
+from fedvault.services.aggregator import workspace
 from fedvault.services.aggregator.workspace import Workspace
+from fedvault.shards.hashes import hash_chunk
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
 from tests.support import faulty_aggregators
@@ -127,3 +131,26 @@ def test_integration_continues_once_a_dispute_of_an_erased_round_is_resolved(cre
                 wait_until(lambda: auditor.get_round(3).updates)
                 cluster.run_round(cluster.members[:3])
             assert result.result().round_number == (3 if is_dismissed else 0)
+
+
+def attest_invalid_parity():
+    """A behavior of a faulty aggregator: the right model, with zeros as its last shard."""
+    encode_stripe = workspace.encode_stripe
+
+    def encode_invalid_stripe(cipher, stripe, parts, slice_hash, chunks):
+        record_fault()
+        row = encode_stripe(cipher, stripe, parts, slice_hash, chunks)
+        chunks[-1][:] = bytes(len(chunks[-1]))
+        return b"".join(map(hash_chunk, chunks)) + row[32 * len(chunks) :]
+
+    workspace.encode_stripe = encode_invalid_stripe
+
+
+def test_invalid_shard_that_only_the_replayer_gets_does_not_discredit_it(cluster):
+    certify_wrong_model(cluster, attest_invalid_parity)
+    auditor, client = cluster.get_client(), cluster.get_client("member-00")
+    auditor.run(sign_result(auditor.session, "default", 1, Finding("disputed", "invalid shard")), TIMEOUT)
+    holders = auditor.run(find_certified(auditor.session.ledger, 1, MODEL_MEMBER), TIMEOUT).holders
+    cluster.stop(cluster.genesis.config.nodes[holders[-1]].name)
+    assert client.get_model(1, timeout=TIMEOUT).round_number == 1
+    assert not client.run(model_replays.is_indisputable(client.session, 1), TIMEOUT)

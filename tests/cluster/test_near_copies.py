@@ -190,3 +190,24 @@ def test_integration_dithers_a_grid_around_the_momentum_and_still_refuses_its_re
         execute_proposal(cluster, "--rollback", 1)
         with pytest.raises(RepeatedUpdateError):
             participant.complete_round(participant.join(4).next_round, update)
+
+
+def test_new_training_that_is_small_beside_the_parents_rounding_is_saved(create_cluster, tmp_path):
+    values = np.random.default_rng(0).normal(0, 0.05, (64, 128)).astype(get_dtype("bfloat16"))
+    save_file({"weight": values}, path := tmp_path / "model-0.safetensors")
+    cluster = create_cluster(model=path, aggregation={"privacy": "masked"})
+    client, parent = cluster.get_client(MEMBER), cluster.run_round()
+
+    def create_update(seed):
+        start = parent.tensors["weight"].astype(values.dtype).astype(np.float32)
+        return {
+            "weight": (start + np.random.default_rng(seed).normal(0, 3e-6, start.shape)).astype(values.dtype)
+        }
+
+    client.submit_update(create_update(1), parent=parent, timeout=TIMEOUT)
+    cluster.run_round(cluster.members[1:])
+    execute_proposal(cluster, "--rollback", 1)
+    near_copy = create_update(1)
+    near_copy["weight"].view(np.uint16).ravel()[np.abs(near_copy["weight"]).argmin()] ^= 1
+    assert_refused(client, near_copy, parent)
+    assert client.submit_update(create_update(2), parent=parent, timeout=TIMEOUT).round_number == 4

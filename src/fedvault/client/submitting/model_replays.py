@@ -12,11 +12,12 @@ from fedvault.client.session import Session
 from fedvault.client.submitting.masked_updates import fetch_pinned_round
 from fedvault.client.submitting.parents import view_elements
 from fedvault.errors import FedvaultError
-from fedvault.formats.blobs import MODEL_MEMBER, get_parts
+from fedvault.formats.blobs import MODEL_MEMBER, Blob, get_parts
 from fedvault.formats.masking import Masking
-from fedvault.formats.round_records import MaskedModelRecord, ModelRecord
+from fedvault.formats.round_records import MaskedModelRecord, ModelRecord, UpdateRecord
 from fedvault.formats.spec import build_masked_header
 from fedvault.formats.state import ModelReference
+from fedvault.formats.statements import Statement, StoredModel
 from fedvault.ledger.heads import Head
 from fedvault.masking.decision import MEASURED_REASONS
 from fedvault.masking.layout import SliceLayout
@@ -25,8 +26,11 @@ from fedvault.masking.seeds import compute_challenge, verify_released_seeds
 from fedvault.masking.sender import get_words
 from fedvault.remote.blob_lookup import find_certified
 from fedvault.runtime.blas import limit_blas_threads
+from fedvault.shards.cipher import BlobCipher
+from fedvault.shards.codec import encode_stripe
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.fingerprints import combine_slice_hashes, hash_slice
+from fedvault.shards.hashes import compute_shard_root
 
 
 class _MaskedSum:
@@ -101,12 +105,33 @@ async def find_model_fault(session: Session, head: Head, model: ModelReference) 
     return None if fingerprint == model.fingerprint else "it is not the sum of its inputs"
 
 
-async def _find_exclusion_reason(session: Session, round_number: int, member: str) -> str | None:
-    try:
-        update = await fetch_update(session, round_number, member, retries=False)
-    except InvalidBlobError:
+def _compute_shard_root(session: Session, blob: Blob, payload: memoryview, content_key: bytes) -> bytes:
+    cipher, rows = BlobCipher(session.genesis.consortium_id, blob.header, content_key), []
+    geometry = cipher.geometry
+    chunks = [memoryview(bytearray(geometry.chunk_bytes)) for _ in range(geometry.shard_count)]
+    for stripe in geometry.stripes:
+        parts = get_parts(payload, geometry.locate_plaintext(stripe))
+        rows.append(encode_stripe(cipher, stripe, parts, hash_slice(parts), chunks))
+    return compute_shard_root(session.genesis.consortium_id, blob.header, b"".join(rows))
+
+
+async def _has_valid_shards(session: Session, stored: Statement | StoredModel, payload: memoryview) -> bool:
+    """A holder can serve an invalid shard only to a replayer, whose dispute is then true."""
+    for key in await session.keyring.wait_for_content_keys(session.ledger, stored):
+        if await asyncio.to_thread(_compute_shard_root, session, stored.blob, payload, key) == (
+            stored.blob.shard_root
+        ):
+            return True
+    return False
+
+
+async def _measure_update(session: Session, round_number: int, member: str) -> str | None:
+    """Return the measured reason for excluding the update, or None."""
+    record = (await find_certified(session.ledger, round_number, member)).proof.record
+    update = await fetch_update(session, round_number, member, retries=False)
+    assert isinstance(record, UpdateRecord) and update.masking is not None
+    if not await _has_valid_shards(session, record.signed.statement, update.payload):
         return "corrupt_payload"
-    assert update.masking is not None
     challenge = compute_challenge(member, bytes.fromhex(update.fingerprint), update.masking)
     if (
         projection := await asyncio.to_thread(_MaskedSum(session).add_input, update.payload, challenge)
@@ -116,18 +141,23 @@ async def _find_exclusion_reason(session: Session, round_number: int, member: st
 
 
 async def is_indisputable(session: Session, round_number: int) -> bool:
-    """For a round whose model is right: return whether no correct replayer can dispute anything else."""
+    """For a round whose model is right: return whether no correct replayer can dispute anything else.
+
+    Readers can disagree about a corrupt payload, depending on the shards that they get.
+    """
     record = (await find_certified(session.ledger, round_number, MODEL_MEMBER)).proof.record
-    if not isinstance(record, MaskedModelRecord):
+    if not isinstance(record, MaskedModelRecord) or (model := record.attested.manifest.model) is None:
         return False
+    reasons: dict[str, str | None] = {item.member: None for item in record.attested.manifest.inputs}
+    for item in record.attested.manifest.excluded:
+        if item.reason != "unreadable":
+            reasons[item.member] = item.reason if item.reason in MEASURED_REASONS else None
     try:
-        await read_earlier_model(session, round_number, retries=False)
-        for item in record.attested.manifest.excluded:
-            expected = item.reason if item.reason in MEASURED_REASONS else None
-            if (
-                item.reason != "unreadable"
-                and await _find_exclusion_reason(session, round_number, item.member) != expected
-            ):
+        payload = await read_earlier_model(session, round_number, retries=False)
+        if "corrupt_payload" in reasons.values() or not await _has_valid_shards(session, model, payload):
+            return False
+        for member, reason in reasons.items():
+            if await _measure_update(session, round_number, member) != reason:
                 return False
     except FedvaultError:
         return False

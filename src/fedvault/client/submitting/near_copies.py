@@ -19,7 +19,7 @@ from fedvault.client.session import Session
 from fedvault.client.submitting.adapter_tags import list_adapter_tags
 from fedvault.client.submitting.earlier_updates import iterate_earlier_updates
 from fedvault.client.submitting.masked_updates import PinnedRound
-from fedvault.client.submitting.parents import read_parent_payload, view_compared_elements
+from fedvault.client.submitting.parents import list_16_bit_dtypes, read_parent_payload, view_compared_elements
 from fedvault.client.submitting.updates import NewUpdate
 from fedvault.errors import RefusedError
 from fedvault.formats.plans import parse_plan
@@ -107,6 +107,7 @@ class NearCopyCheck:
         self._parents: dict[RoundId, SketchEntry] = {}
         self._same_parent_updates: set[tuple[RoundId, bytes]] = set()
         self._radius_factor: float | None = None
+        self._rounding_directions: list[bytes] | None = None
         self._pending_logs: set[SketchLog | PrivacyLog] = set()
 
     def _check_privacy(self, fingerprint: bytes, relation: str) -> None:
@@ -226,6 +227,18 @@ class NearCopyCheck:
                 directions[previous.fingerprint] = subtract_sketches(parent.sketch, previous.sketch)
         return list(directions.values())
 
+    async def _compute_rounding_directions(self) -> list[bytes]:
+        """Return the parent's public rounding to 16 bits, which can exceed the training's own change."""
+        from fedvault.client.submitting.sketches import RoundingErrors
+
+        dtypes = await asyncio.to_thread(
+            list_16_bit_dtypes, self._session.definition.spec, self._update.payload
+        )
+        parent = await self._read_parent_elements()
+        return [
+            await asyncio.to_thread(self._compute_sketch, RoundingErrors(parent, item)) for item in dtypes
+        ]
+
     async def _compare_changes(
         self, entry: SketchEntry, earlier: SketchEntry, earlier_parent: bytes | None = None
     ) -> type[NearCopyError] | None:
@@ -233,10 +246,12 @@ class NearCopyCheck:
         from fedvault.client.submitting.sketches import compare_changes, subtract_sketches
 
         parent = await self._get_parent_sketch()
+        if self._rounding_directions is None:
+            self._rounding_directions = await self._compute_rounding_directions()
         distance, sine = compare_changes(
             subtract_sketches(entry.sketch, parent),
             subtract_sketches(earlier.sketch, earlier_parent or parent),
-            self._list_momentum_directions(entry.round_id, earlier.round_id),
+            [*self._list_momentum_directions(entry.round_id, earlier.round_id), *self._rounding_directions],
         )
         if await self._is_within_radius(distance):
             return NearCopyError

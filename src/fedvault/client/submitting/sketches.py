@@ -2,11 +2,14 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
+
+from fedvault.adapters.payload import get_dtype
 
 if TYPE_CHECKING:
     from fedvault.masking.sender import ElementReader
@@ -20,6 +23,22 @@ REFERENCE_COUNT, REFERENCE_SHARE = 1024, 1 / 64
 # A value whose binary exponent exceeds the reference's by more than this is an outlier.
 OUTLIER_BITS = 3
 MIN_INLIER_SHARE, MAX_INLIER_SHARE = 0.01, 0.25
+
+
+@dataclass(frozen=True, slots=True)
+class RoundingErrors:
+    """What the conversion to `dtype` adds to each of the float32 `elements`."""
+
+    elements: "ElementReader"
+    dtype: str
+
+    def __len__(self) -> int:
+        return len(self.elements)
+
+    def __getitem__(self, indexes: slice, /) -> NDArray[np.float32]:
+        values = self.elements[indexes]
+        with np.errstate(all="ignore"):
+            return np.asarray(values.astype(get_dtype(self.dtype)).astype(np.float32) - values, np.float32)
 
 
 def compute_sketch(elements: "ElementReader", *, uses_blas: bool = False, key: bytes = b"") -> bytes:
