@@ -145,8 +145,8 @@ class SliceReads(NamedTuple):
     """How to read the slices of a model in one form: whole, or as deltas.
 
     `accept(index, body)` verifies a body and writes its slice, or raises IntegrityError. It needs the hash
-    table, and so is called only once `has_table` is set. A body that arrives earlier goes to `prepare` first,
-    and to `accept` before any other body of its slice. The `kept_slices` are not read. A slice is read from
+    table, and so is called only once `has_table` is set. Before that, a body goes to `prepare`, and later
+    to `accept` before any other body of its slice. The `kept_slices` are not read. A slice is read from
     the result of `wait_for_sources`, if any, which gets its planned sources.
     """
 
@@ -225,8 +225,10 @@ async def fetch_slices(
             )
             if early := await transfers.fetch_one(job, partial(read_slice, index)):
                 source, body = early
-                reads.prepare(index, body[: reads.body_bytes[index]])
-                await reads.has_table.wait()
+                # With the table, a duplicate may have been verified, and `prepare` would overwrite it.
+                if not reads.has_table.is_set():
+                    reads.prepare(index, body[: reads.body_bytes[index]])
+                    await reads.has_table.wait()
                 try:
                     accept_body(index, source, body)
                 except IntegrityError:

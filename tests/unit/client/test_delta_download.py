@@ -1,24 +1,28 @@
 """The download of a model delta beside its hash table, in virtual time."""
 
 import asyncio
+from itertools import permutations
+from unittest import mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fedvault.adapters.payload import PayloadLayout
-from fedvault.errors import UnavailableError
+from fedvault.errors import IntegrityError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Code
 from fedvault.formats.spec import AdapterSpec, TensorSpec
 from fedvault.masking.deltas import apply_delta
 from fedvault.remote import model_deltas
 from fedvault.remote.model_deltas import DeltaDownload
+from fedvault.remote.new_models import SliceReads, fetch_slices
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.buffers import BufferPool
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.errors import InvalidBlobError
 from fedvault.shards.hashes import verify_table
 from fedvault.transfers.model_routes import ModelRoutes
+from fedvault.transfers.scheduler import Source
 from tests.support.consortium import create_genesis
 from tests.support.encoded_blobs import encode_blob
 from tests.support.pools import UnmeasuredPool
@@ -129,3 +133,40 @@ def test_wrong_deltas_are_replaced(table_seconds):
 def test_download_fails_if_every_delta_is_wrong(table_seconds):
     with pytest.raises(InvalidBlobError):
         run_download(0, table_seconds, liar_indexes=range(10))
+
+
+@pytest.mark.parametrize("order", list(permutations(["liar", "table", "duplicate"])), ids="-".join)
+def test_wrong_early_body_never_overwrites_a_verified_slice(order):
+    """The three replies resume their tasks in one iteration of the event loop."""
+    liar, *others = (member.aggregator.endpoint for member in create_genesis(4).config.members[:3])
+    output, events = bytearray(5), {name: asyncio.Event() for name in order}
+
+    class Pool(UnmeasuredPool):
+        async def call(self, endpoint, request, response_type, *, into, **options):
+            if endpoint != liar:
+                for name in order:
+                    asyncio.get_running_loop().call_soon(events[name].set)
+            await events["liar" if endpoint == liar else "duplicate"].wait()
+            into[:] = b"wrong" if endpoint == liar else b"right"
+
+    def write_body(index, body):
+        output[:] = body
+
+    def accept_body(index, body):
+        write_body(index, body)
+        if body != b"right":
+            raise IntegrityError("the slice has another hash")
+
+    async def receive_table():
+        await events["table"].wait()
+        reads.has_table.set()
+
+    async def download_slice():
+        transfers = Transfers(Pool(), read_clock=read_loop_time)
+        await asyncio.gather(receive_table(), fetch_slices(transfers, routes, "a", reads, BufferPool(0)))
+
+    routes = mock.Mock(max_concurrent_reads=1, max_wait_seconds=0, order_slices=lambda receiver: [0])
+    routes.list_sources.return_value = [Source(0, peer, 2) for peer in (liar, *others)]
+    reads = SliceReads(int, [len(output)], accept_body, asyncio.Event(), prepare=write_body)
+    run_in_virtual_time(download_slice())
+    assert output == b"right"
