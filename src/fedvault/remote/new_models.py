@@ -59,7 +59,7 @@ async def fetch_model_table(
     endpoints = sorted((machine.get_endpoint(config) for machine in committee), key=pool.get_round_trip)
 
     async def fetch(source: Source) -> tuple[StoredModel, VerifiedTable]:
-        call = partial(pool.call, source.peer, timeout=compute_transfer_timeout(0))
+        call = partial(pool.call, source.peer, timeout=compute_transfer_timeout(0), is_idempotent=True)
         if len(job.running) > 1:
             # While the slices are being computed, every machine is late. All would then send the table.
             await call(GetModelTable(round_id, is_probe=True), None)
