@@ -55,7 +55,7 @@ needs `data_shards` confirming holders.
 
 | Fault | Rule |
 | --- | --- |
-| In a long outage, a node was declared for its lost shards, returned at once, and used up its 16 returns in 45 s. | A node returns only once it can read an archived shard. The declaration stays, because a liar could also claim an outage. |
+| In a long outage, a node was declared for its lost shards, returned at once, and used up its 16 returns in 45 s. | A node returns only once it can read an archived shard. |
 | MinIO answers a flipped bit on its own disk with an error, which never counted as damage. | A read that fails before and after a successful write probe is damage. A timeout never is. |
 | An erasure read the object's header first, so an unreadable object survived it. | An unreadable copy of an erased root is deleted, as on the disk. |
 | An upload that completed after its timeout survived an erasure until the next listing. | After the deletion of an unverified upload, the bucket is listed every minute for an hour. |
@@ -64,5 +64,17 @@ needs `data_shards` confirming holders.
 | Objects from a backup were not found for up to 13 days. | The owner's scrub lists the bucket first, and so does a node with damaged shards, every 10 minutes. |
 | `doctor` passed an archive that kept losing objects, had an unusable file of credentials, or had never answered. | Each is a fault. |
 
-One find remains. If one member archives and its bucket is down for long, its nodes are declared lost, and their history can fill
-the other members' disks and stop the rounds. The loss of a node with large disks does the same. The manual states it.
+## An outage filled the other members' disks
+
+One member archived, and the others were 65% full. Its bucket was down for 12 times `lost_after_seconds`, its nodes were declared
+lost, and their history took the room of updates, so the rounds stopped for good.
+
+- A limit for all repair would make a real loss wait while there is room, and a refusal by the new holder wastes each rebuild.
+- Declaring the node, and only postponing its moves, failed in that scenario. A declaration raises the others' repair reserves, so
+  they refused updates. The node returned because blobs needed it, and was declared again, until it had no returns left.
+- Chosen: validators ignore failed challenges for a day while the node claims an outage. After that it is declared, and returns only
+  once it can read. Repairers poll its status, and postpone its moves while their own disks are over 60% full.
+
+The cost is that a liar can delay its declaration by a day, and in a store that is that full, the repair of its own shards without
+a limit. Such blobs count as degraded, and are repaired at once if they survive no further loss. The repairer's disk is only a
+sample, so repairers with archives or large disks can still fill the small disks of others.

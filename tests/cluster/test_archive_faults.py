@@ -38,6 +38,7 @@ from tests.support.storage import (
     list_shard_files,
     locate_shards,
     read_fingerprints,
+    wait_for_full_redundancy,
 )
 
 pytestmark = requires_minio
@@ -254,6 +255,28 @@ def test_long_outage_loses_no_node_and_moves_no_shard_of_an_unreadable_blob(crea
         proxy.clear_faults()
         wait_until(lambda: not any(list_faults(cluster, name) for name in names))
         assert read_fingerprints(cluster, [1]) == fingerprints
+
+
+def test_outage_of_one_bucket_moves_no_shard(create_cluster, minio):
+    cluster, bucket = create_cluster(storage={"lost_after_seconds": 5}, start=False), minio.create_bucket()
+    with run_proxy(minio) as proxy:
+        settings = minio.create_settings(bucket, endpoint=proxy.endpoint)
+        cluster.start(NODE, wait=False, environment=create_archive_environment(settings))
+        cluster.start()
+        while len(minio.list_keys(bucket)) < 10:
+            cluster.run_round()
+        wait_until_archived(cluster, NODE)
+        shard_count = get_gauge(cluster, NODE, "shard_count")
+        proxy.alter_reply = lambda *_: (503, [], b"")
+        wait_until(lambda: "unreachable" in list_faults(cluster, NODE))
+        # A node sends at most four requests a second, so this takes three times `lost_after_seconds`.
+        request_count = len(proxy.requests) + 60
+        wait_until(lambda: len(proxy.requests) > request_count)
+        assert f"{NODE} failed a probe: the node's archive" in cluster.read_log("member-01-storage-0")
+        assert get_gauge(cluster, NODE, "shard_count") == shard_count
+        assert {node.state for node in get_storage_status(cluster).nodes} == {"active"}
+        proxy.clear_faults()
+        wait_for_full_redundancy(cluster)
 
 
 def interrupt_every_step(cluster, minio, crash_node):

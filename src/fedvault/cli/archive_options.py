@@ -1,5 +1,6 @@
 """The `--archive` options of `serve` and `cluster start`."""
 
+import re
 from collections.abc import Callable
 from contextlib import suppress
 from functools import wraps
@@ -14,7 +15,7 @@ from fedvault.errors import InvalidInputError
 if TYPE_CHECKING:
     from fedvault.services.archive_settings import ArchiveSettings
 
-MAX_AFTER_SECONDS = 10**10
+MAX_AFTER_SECONDS = 10**12
 # By option, in the order of the fields of ArchiveSettings.
 _OPTIONS: dict[str, dict[str, Any]] = {
     "archive": {"metavar": "s3://BUCKET/PREFIX", "help": "Storage nodes move old shards to this bucket."},
@@ -33,13 +34,17 @@ _OPTIONS: dict[str, dict[str, Any]] = {
 
 
 def _parse_duration(text: str) -> float:
-    """Unlike a timeout, it may be 0, or many years."""
+    """Unlike a timeout, it may be 0, or many years. It needs a unit, and 6M could mean months."""
     from fedvault.runtime.setting_values import parse_number
 
+    if match := re.fullmatch(r"([0-9]{1,4})([wy])", text):
+        return float(int(match[1]) * {"w": 7, "y": 365}[match[2]] * 86_400)
     with suppress(InvalidInputError):
-        if 0 <= (seconds := parse_number("seconds", text)) <= MAX_AFTER_SECONDS:
-            return float(seconds)
-    raise click.UsageError(f"--archive-after is {text!r}, expected a duration such as 0s, 12h or 30d")
+        if text == "0" or (
+            re.fullmatch(r"[^M]*[a-z]", text) and parse_number("seconds", text) <= MAX_AFTER_SECONDS
+        ):
+            return float(parse_number("seconds", text))
+    raise click.UsageError(f"--archive-after is {text!r}, expected a duration such as 0s, 12h, 30d, 4w or 1y")
 
 
 def list_given_options() -> list[str]:
@@ -51,7 +56,7 @@ def list_given_options() -> list[str]:
 def format_archive_arguments(settings: "ArchiveSettings") -> list[str]:
     """Return the options that give another process the same settings. They have no credential."""
     path = settings.credentials_path
-    values = (settings.url, settings.endpoint, settings.region, f"{settings.after_seconds:.9f}", path)
+    values = (settings.url, settings.endpoint, settings.region, f"{settings.after_seconds:.9f}s", path)
     return [f"--{name}={value}" for name, value in zip(_OPTIONS, values, strict=True) if value]
 
 

@@ -17,6 +17,8 @@ from fedvault.runtime.tasks import gather_all
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_shard, verify_table
 
+# A node has this gauge while it can read no archived shard.
+OUTAGE_GAUGE = "has_archive_outage"
 PROBES_PER_LOSS_PERIOD = 20
 MIN_PROBE_INTERVAL_SECONDS = 0.5
 MAX_PROBE_INTERVAL_SECONDS = 60.0
@@ -61,9 +63,11 @@ async def probe_node(
     entry: BlobEntry | None = None,
     *,
     includes_chunk: bool = False,
-) -> None:
+) -> Status | None:
     """Raise FedvaultError unless `node` confirms a random chunk of its shard of `entry`; without an entry
     that it holds, unless it is ready. A confirmation can be false, unless it `includes_chunk`.
+
+    Return the node's status if the probe asked for it.
     """
     if entry is None or node.node_id not in entry.holders:
         status = await pool.call(node.endpoint, GetStatus(), Status, timeout=PROBE_TIMEOUT_SECONDS)
@@ -71,12 +75,13 @@ async def probe_node(
             raise UnavailableError(f"{node.name} is {status.state}")
         if status.gauges.get("has_unwritable_shards"):
             raise UnavailableError(f"{node.name} lacks shards, and cannot write")
-        return
+        return status
     stripe = secrets.randbelow(Geometry(entry.blob.header).stripe_count)
     request = ChallengeShard(
         entry.blob, entry.holders.index(node.node_id), stripe, 1, secrets.token_bytes(32), includes_chunk
     )
     await send_challenge(pool, consortium_id, node, request)
+    return None
 
 
 async def find_accepting_nodes(pool: ConnectionPool, nodes: list[StorageNode]) -> list[StorageNode]:

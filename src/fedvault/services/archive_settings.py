@@ -19,7 +19,9 @@ TOKEN_VARIABLE = "AWS_SESSION_TOKEN"
 MAX_CREDENTIALS_BYTES = 2**16
 
 _URL = re.compile(r"s3://([A-Za-z0-9][A-Za-z0-9._-]{2,254})((?:/[A-Za-z0-9_=-][A-Za-z0-9._=-]*)*)/?")
-_ASSIGNMENT = re.compile(r"""^[ \t]*(?:export +)?(\w+)[ \t]*=[ \t]*(["']?)(.*?)\2[ \t]*$""", re.MULTILINE)
+_ASSIGNMENT = re.compile(
+    r"""^[ \t]*(?:export +)?(\w+)[ \t]*=[ \t]*(["']?)(.*?)\2(?:[ \t]+#.*|[ \t]*)$""", re.MULTILINE
+)
 # The longest object name is 1,024 bytes, of which a node's own part takes less than half.
 MAX_URL_LENGTH = 512
 

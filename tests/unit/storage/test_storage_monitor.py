@@ -11,8 +11,10 @@ from fedvault.errors import RefusedError, UnavailableError
 from fedvault.formats.encoding import Tag
 from fedvault.formats.governance import SetParameters
 from fedvault.formats.repair import LossClaim, NodeStateChange, ShardLossClaim
+from fedvault.formats.requests import Status
 from fedvault.formats.storage_requests import BlobName, DateNodeChange, ReportNode
 from fedvault.network.pool import ConnectionPool
+from fedvault.remote.node_probes import OUTAGE_GAUGE
 from fedvault.services.validator import node_check
 from fedvault.services.validator.storage_monitor import StorageMonitor
 from tests.support.consortium import Consortium, get_key
@@ -77,6 +79,12 @@ def test_lost_shard_counts_against_the_node_once_its_member_has_no_moves(monkeyp
     assert check.overdue_claims == {}
     asyncio.run(check.check_shards(1))
     assert type(check.overdue_claims[name]) is expected_type
+
+
+def test_claimed_outage_of_an_archive_delays_the_vote_by_one_day(monkeypatch):
+    status = Status("ready", 0, 0, 0.0, gauges={OUTAGE_GAUGE: 1})
+    minute = find_first_vote_minute(monkeypatch, [1] * 1500, status=status)
+    assert abs(minute - 1440 - find_first_vote_minute(monkeypatch, [1] * 60)) <= 1
 
 
 def test_shard_without_enough_sources_gets_no_vote(monkeypatch):

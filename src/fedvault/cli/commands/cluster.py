@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Literal
 
 import click
 
-from fedvault.cli.archive_options import archive_options
+from fedvault.cli.archive_options import archive_options, list_given_options
 from fedvault.cli.model_options import base_model_option, load_pinned_model, model_options
 from fedvault.cli.options import (
     DIRECTORY,
@@ -102,6 +102,11 @@ def start_cluster(
     environment = create_archive_environment(archive) if archive else None
     local_cluster = ClusterDirectory(directory)
     update_processes(local_cluster)
+    nodes = (item.name for item in local_cluster.select_processes(names) if item.role == "storage")
+    if list_given_options() and (running_node := next(filter(local_cluster.get_pid, nodes), None)):
+        raise click.UsageError(
+            f"{running_node} is running, so --archive would not apply to it; stop it first"
+        )
     with show_progress("Ready processes") as report:
         started = start_processes(
             local_cluster,

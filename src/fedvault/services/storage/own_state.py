@@ -115,10 +115,11 @@ class OwnStateController:
             self._loss_times.setdefault(sequence, now) + node.replica.config.storage.lost_after_seconds
         )
         await node.is_inventory_complete.wait()
-        node.is_reinstatement_due = (
-            not await self._has_unreachable_shards()
-            and (now >= wait_end_time or not await self._lacks_replaceable_shard())
-        ) or (await self._is_needed_for_blobs())
+        node.is_reinstatement_due = not await self._has_unreachable_shards() and (
+            now >= wait_end_time
+            or not await self._lacks_replaceable_shard()
+            or await self._is_needed_for_blobs()
+        )
         if node.is_reinstatement_due:
             check_log()
             await asyncio.to_thread(node.files.check_writes, node.replica.state.round.number)

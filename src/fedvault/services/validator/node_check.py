@@ -20,7 +20,12 @@ from fedvault.ledger.tables import Table, build_key
 from fedvault.ledger.training.masked_rows import find_masked_round
 from fedvault.ledger.transition import find_finished_task
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.node_probes import PROBE_TIMEOUT_SECONDS, find_confirming_holders, probe_node
+from fedvault.remote.node_probes import (
+    OUTAGE_GAUGE,
+    PROBE_TIMEOUT_SECONDS,
+    find_confirming_holders,
+    probe_node,
+)
 from fedvault.runtime.tasks import gather_all
 
 MAX_REPORTS_PER_REPORTER = 4
@@ -46,6 +51,7 @@ class NodeCheck:
         self._collected_seconds: dict[BlobName, float] = {}
         # The shards that have failed for `lost_after_seconds`, and that the other holders could rebuild.
         self.overdue_claims: dict[BlobName, ShardLossClaim | LossClaim] = {}
+        self.claims_archive_outage = False
 
     @property
     def has_reports(self) -> bool:
@@ -118,7 +124,11 @@ class NodeCheck:
         node = self._ledger.head.config.nodes[self._node_id]
         includes_chunk = entry is not None and self._may_demand_chunk(entry.blob.header)
         with suppress(FedvaultError):
-            await probe_node(self._pool, self._consortium_id, node, entry, includes_chunk=includes_chunk)
+            status = await probe_node(
+                self._pool, self._consortium_id, node, entry, includes_chunk=includes_chunk
+            )
+            if status:
+                self.claims_archive_outage = bool(status.gauges.get(OUTAGE_GAUGE))
             return True
         return False
 
@@ -172,6 +182,10 @@ class NodeCheck:
         for names in self._reports.values():
             if name in names:
                 names.remove(name)
+
+    def discard_reports(self) -> None:
+        for name in {*self._failed_seconds, *(name for names in self._reports.values() for name in names)}:
+            self._discard_blob(name)
 
     async def check_shards(self, elapsed_seconds: float) -> None:
         """Challenge each reported shard, and add `elapsed_seconds` to the time of each that fails again."""

@@ -16,6 +16,7 @@ from typing import Literal, TypeAlias, TypeVar
 
 from fedvault.errors import InvalidInputError
 from fedvault.formats.round_ids import format_round_id
+from fedvault.remote.node_probes import OUTAGE_GAUGE
 from fedvault.runtime.buffers import BufferPool
 from fedvault.runtime.files import write_file
 from fedvault.services.archive_faults import LOCATION_FILE_NAME, ArchiveFault
@@ -187,6 +188,7 @@ class ShardArchive:
             "archived_shard_count": totals.object_count,
             "archived_bytes": totals.object_bytes,
             **{f"archive_{name}_total": count for name, count in counters.items()},
+            **({OUTAGE_GAUGE: 1} if self.outage else {}),
             **{fault.gauge_name: 1 for fault in self.list_faults()},
         }
 
