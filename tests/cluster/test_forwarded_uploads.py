@@ -43,6 +43,18 @@ def test_payload_crosses_the_link_once(create_cluster, tmp_path, slice_count):
     check_round(cluster)
 
 
+def test_holders_of_small_shards_get_only_the_stripes_of_a_lost_window(create_cluster, tmp_path):
+    """The whole shards would have 3 times the payload's length."""
+    cluster = create_slow_trainer(create_cluster, tmp_path, 160)
+    start_faulty(cluster, faulty_storage.skip_first_window, names := cluster.list_names("storage"))
+    length = write_update(cluster, tmp_path / "update")
+    byte_count, _ = count_proxy_bytes(
+        cluster, "submit", tmp_path / "update", "--round", 1, reset_bytes=10**9, byte_rate=10**7
+    )
+    assert count_faults(cluster, *names) and byte_count < 3 * length
+    check_round(cluster)
+
+
 def hold_last_stripe_until_a_read(marker_path):
     """No shard of an update completes before some node has served chunks of it."""
 

@@ -71,6 +71,19 @@ def forward_nothing():
     Forwarder.forward_stripes = forward_stripes
 
 
+def skip_first_window():
+    blobs = set()
+
+    @wrap_method(Forwarder, "forward_stripes")
+    async def forward_stripes(original, forwarder, request, body):
+        if request.blob in blobs:
+            return await original(forwarder, request, body)
+        blobs.add(request.blob)
+        record_fault()
+        forwarder.release_stripes(request, body)
+        return ()
+
+
 def forward_wrong_bytes():
     @wrap_method(Forwarder, "forward_stripes")
     async def forward_stripes(original, forwarder, request, body):

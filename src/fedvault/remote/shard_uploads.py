@@ -51,11 +51,13 @@ async def upload_shard(
 
     `read_range(start, end)` returns those bytes of the shard. They are whole chunks, and the ranges in use
     have at most MAX_SHARD_BODY_BYTES together. `on_sent` is called when the last byte goes to the network.
+    A small shard is sent in one request, unless `request.opens_upload`.
     """
     claim = get_upload_claim(request)
     geometry = Geometry(claim.blob.header)
     timeout = compute_transfer_timeout(min(geometry.shard_bytes, MAX_SHARD_BODY_BYTES))
-    if geometry.shard_bytes <= MAX_SHARD_BODY_BYTES:
+    opens_upload = isinstance(request, StoreShard) and request.opens_upload
+    if geometry.shard_bytes <= MAX_SHARD_BODY_BYTES and not opens_upload:
         body = await read_range(0, geometry.shard_bytes)
         return await pool.call(
             endpoint,

@@ -51,9 +51,10 @@ async def send_shard(
     index: int,
     on_sent: Callable[[], None] | None = None,
     is_checked: asyncio.Event | None = None,
+    has_pieces: bool = False,
 ) -> Receipt:
-    """The shard's last stripe waits for `is_checked`."""
-    request = requests.StoreShard(authorization, index, encoded.shards.table)
+    """The shard's last stripe waits for `is_checked`. A node that `has_pieces` gets only the missing ones."""
+    request = requests.StoreShard(authorization, index, encoded.shards.table, opens_upload=has_pieces)
     return await upload_shard(
         pool, node.endpoint, request, partial(_read_range, encoded, is_checked, index), on_sent
     )
@@ -188,6 +189,7 @@ class _ShardSender:
         self._gateways = session.gateways.addresses if session.gateways else ()
         self.statement = None if encoded.masker else encoded.statement
         self._sent_indexes, self._acknowledged_indexes = set[int](), set[int]()
+        self._forwarded_holders: Mapping[int, StorageNode] = {}
         self.is_nearly_stored, self.is_checked = asyncio.Event(), asyncio.Event()
         self.is_checked.set()
         self._announcer = Announcer(session.pool, session.genesis, head.config, encoded.shards.table)
@@ -213,8 +215,11 @@ class _ShardSender:
 
     async def send_shard(self, node: StorageNode, index: int) -> Receipt:
         on_sent = partial(self._record_holder, node.node_id, index)
+        has_pieces = (
+            index in self._forwarded_holders and self._forwarded_holders[index].node_id == node.node_id
+        )
         receipt = await send_shard(
-            self._pool, self._encoded, self._signed, node, index, on_sent, self.is_checked
+            self._pool, self._encoded, self._signed, node, index, on_sent, self.is_checked, has_pieces
         )
         self._acknowledged_indexes.add(index)
         self._check_progress()
@@ -245,7 +250,7 @@ class _ShardSender:
     async def forward_shards(
         self, holders: Mapping[int, StorageNode], replace_holder: Callable[[int], bool]
     ) -> dict[int, Receipt]:
-        encoded = self._encoded
+        encoded, self._forwarded_holders = self._encoded, holders
         request = requests.StoreShard(self._signed, 0, encoded.shards.table)
         upload = ForwardedUpload(
             self._uploads,
