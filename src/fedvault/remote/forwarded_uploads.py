@@ -5,6 +5,7 @@ receipts to the sender, which then sends directly whatever they lack.
 """
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
 from contextlib import suppress
@@ -37,6 +38,8 @@ MIN_PIPELINED_BYTE_RATE = 1e6
 SPARE_FORWARDER_COST = WINDOWS_IN_FLIGHT + 1
 # A forwarder that has failed or was overtaken comes last for this long, which doubles each time.
 PENALTY_SECONDS = 5.0
+# The same, if it has also answered no other window during the overtaken one.
+STALL_PENALTY_SECONDS = 30.0
 # For each shard. A forwarder's report of a failed holder may be a lie, and each opening sends the table.
 MAX_OPENING_COUNT = 4
 
@@ -73,9 +76,13 @@ class ForwardedUpload:
         self._opening_counts = Counter[int]()
         # The tasks that end with `run`.
         self._tasks: list[asyncio.Task[None]] = []
+        self._sent_windows: set[range] = set()
         self._costs: dict[Endpoint, float] = {}
         self._failure_counts = Counter[Endpoint]()
         self._penalty_end_times: dict[Endpoint, float] = {}
+        # By forwarder: its latest reply, and when it was last found stalled.
+        self._reply_times: dict[Endpoint, float] = {}
+        self._stall_times: dict[Endpoint, float] = {}
 
     async def _ask_holder(self, index: int) -> None:
         request = replace(self._request, shard_index=index, opens_upload=True)
@@ -136,12 +143,28 @@ class ForwardedUpload:
             lambda: len(self._missing) + len(self._receipts) >= self._geometry.data_shards,
         )
 
+    def _add_penalty(self, peer: Endpoint, seconds: float, now: float) -> None:
+        """A forwarder's concurrent windows count as one failure."""
+        end_time = self._penalty_end_times.get(peer, now)
+        self._failure_counts[peer] += now >= end_time
+        self._penalty_end_times[peer] = max(end_time, now + seconds * 2 ** (self._failure_counts[peer] - 1))
+
+    def _record_stalls(self, address: str, start_time: float, now: float) -> None:
+        """The nodes on one port belong to one member, so each that was silent since `start_time` counts."""
+        for peer in self._costs:
+            if peer.address == address and self._reply_times.get(peer, -math.inf) < start_time:
+                self._add_penalty(peer, STALL_PENALTY_SECONDS, now)
+                self._stall_times[peer] = now
+
     async def _send_window(self, stripes: range, body: bytes, is_last: bool, source: Source) -> None:
         peer, recipients = source.peer, dict(self._recipients)
         holders = tuple(
             recipients[index].node_id if index in recipients else None
             for index in range(self._geometry.shard_count)
         )
+        start_time = (loop := asyncio.get_running_loop()).time()
+        is_hedge = stripes in self._sent_windows
+        self._sent_windows.add(stripes)
         try:
             failed_indexes = await self._transfers.pool.call(
                 peer,
@@ -151,12 +174,13 @@ class ForwardedUpload:
                 timeout=compute_transfer_timeout(0),
                 min_byte_rate=MIN_HOLDER_BYTES_PER_SECOND,
             )
-        except BaseException:
-            # It has failed, or another has overtaken it. Its concurrent windows count as one failure.
-            if (now := asyncio.get_running_loop().time()) >= self._penalty_end_times.get(peer, now):
-                self._penalty_end_times[peer] = now + PENALTY_SECONDS * 2 ** self._failure_counts[peer]
-                self._failure_counts[peer] += 1
+        except BaseException as error:
+            self._add_penalty(peer, PENALTY_SECONDS, loop.time())
+            # A hedge has overtaken the window. A cancelled hedge is no evidence against its forwarder.
+            if isinstance(error, asyncio.CancelledError) and not is_hedge:
+                self._record_stalls(peer.address, start_time, loop.time())
             raise
+        self._reply_times[peer] = loop.time()
         # A holder that has restarted needs the table again, and one that is down needs a replacement.
         for index in set(failed_indexes) & recipients.keys():
             if recipients[index] is self._recipients.get(index) and self._openings[index].done():
@@ -204,6 +228,10 @@ class ForwardedUpload:
                 [await self._read_range(index, start, end) for index in range(geometry.data_shards)]
             )
             job = Job(1, len(body), self._list_forwarders, wait_seconds=FORWARDING_SECONDS)
+            # The scheduler would hedge a stalled forwarder's windows singly, with doubling deadlines.
+            job.is_withdrawn = lambda source: (
+                job.running[source].start_time < self._stall_times.get(source.peer, -math.inf)
+            )
             send = partial(self._send_window, stripes, body, stripes.stop == windows[-1].stop)
             await self._transfers.fetch_one(job, send)
             self._on_forwarded(stripes, self._holders)

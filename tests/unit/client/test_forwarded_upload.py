@@ -21,6 +21,11 @@ from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 BLOB = Blob(BlobHeader(1, "north", PayloadShape(64, 2**23, 4), Code(2, 4)), bytes(32))
 GEOMETRY = Geometry(BLOB.header)
 NODES = [SimpleNamespace(node_id=index, endpoint=Endpoint(f"n{index}:1", bytes(32))) for index in range(9)]
+# Two nodes on each of two gateways' ports.
+GATEWAY_NODES = [
+    SimpleNamespace(node_id=index, endpoint=Endpoint(f"g{index % 2}:1", bytes([index] * 32)))
+    for index in range(9, 13)
+]
 
 
 class SimulatedNodes(ConnectionPool):
@@ -32,7 +37,7 @@ class SimulatedNodes(ConnectionPool):
         self.stripes, self.opening_counts, self.first_stripes = {}, Counter(), []
 
     async def call(self, endpoint, request, response_type, body=b"", **options):
-        node_id = next(node.node_id for node in NODES if node.endpoint == endpoint)
+        node_id = next(node.node_id for node in NODES + GATEWAY_NODES if node.endpoint == endpoint)
         await asyncio.sleep(3600 if self.faults.get(node_id) == "silent" else 0)
         if node_id in self.faults:
             raise UnavailableError("refused")
@@ -52,7 +57,7 @@ class SimulatedNodes(ConnectionPool):
         return tuple(failed_indexes)
 
 
-def run_upload(nodes, first_stripe=0):
+def run_upload(nodes, first_stripe=0, forwarders=NODES[8:9]):
     """Return the ids of the nodes that have given receipts."""
     holders, spares = dict(enumerate(NODES[:6])), NODES[6:8]
 
@@ -72,7 +77,7 @@ def run_upload(nodes, first_stripe=0):
         read_range,
         first_stripe,
     )
-    receipts, _ = run_in_virtual_time(ForwardedUpload(*arguments).run([NODES[8].endpoint]))
+    receipts, _ = run_in_virtual_time(ForwardedUpload(*arguments).run([node.endpoint for node in forwarders]))
     return sorted(receipt.node_id for receipt in receipts.values())
 
 
@@ -123,3 +128,30 @@ def test_false_reports_of_failed_holders_replace_none_and_cost_few_tables():
     (nodes := SimulatedNodes()).false_reports = tuple(range(64))
     assert run_upload(nodes) == list(range(6))
     assert max(nodes.opening_counts.values()) <= MAX_OPENING_COUNT + 1
+
+
+def measure_gateway_upload(stalled_endpoints):
+    """Return the virtual seconds of an upload over 4 MB/s, whose queue the gateways hide."""
+    nodes, link, end_times = SimulatedNodes(), asyncio.Lock(), []
+    call, nodes.has_tunnels = nodes.call, lambda: True
+
+    async def call_through_link(endpoint, request, response_type, body=b"", **options):
+        if body:
+            async with link:
+                await asyncio.sleep(len(body) / 4e6)
+                nodes.get_peer(endpoint).sent_body_bytes += len(body)
+            if endpoint in stalled_endpoints:
+                await asyncio.sleep(options["timeout"])
+                raise UnavailableError("no reply", "timeout")
+        end_times.append(read_loop_time())
+        return await call(endpoint, request, response_type, body, **options)
+
+    nodes.call = call_through_link
+    assert run_upload(nodes, forwarders=GATEWAY_NODES) == list(range(6))
+    return end_times[-1]
+
+
+@pytest.mark.parametrize("stalled_nodes", [GATEWAY_NODES[:1], GATEWAY_NODES[::2]], ids=["node", "member"])
+def test_forwarders_that_never_answer_cost_one_hedge_deadline(stalled_nodes):
+    seconds = measure_gateway_upload([node.endpoint for node in stalled_nodes])
+    assert seconds < measure_gateway_upload([]) + 5
