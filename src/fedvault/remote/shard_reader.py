@@ -185,7 +185,7 @@ class ShardReader:
             get_traffic_class=self.get_traffic_class,
             is_withdrawn=is_withdrawn,
             get_cost=lambda source: AVOIDED_COST if source.peer in blob_source.avoided_peers else 1.0,
-            admit=lambda source: self.admit_read(source, size),
+            admit=lambda _, source: self.admit_read(source, size),
         )
         results = await self.run_transfers(job, read_source, record_error)
         if len(results) < required_count:

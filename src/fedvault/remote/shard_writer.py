@@ -418,7 +418,7 @@ class Upload:
             is_withdrawn=lambda source: early_readers.get(_get_node_id(source), False),
         )
         if not self.is_parallel:
-            job.admit = partial(self._admit_shard, job)
+            job.admit = self._admit_shard
         await wait_for_first(
             self.transfers.run_job(job, partial(self._store_shard, config), record_error),
             self._check_refusals(has_refusal),

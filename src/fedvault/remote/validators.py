@@ -257,7 +257,7 @@ class ValidatorPool:
                 raise error
             refusals.add(source.peer, error)
 
-        def admit_attempt(_: Source) -> float:
+        def admit_attempt(job: Job, _: Source) -> float:
             is_at_limit = len(job.running) >= compute_reply_limit(_read_loop_time() - start_time)
             peers = (source.peer for source in job.running)
             return RETRY_SECONDS if is_at_limit and self.is_receiving_reply(peers) else 0.0

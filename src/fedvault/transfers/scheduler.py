@@ -72,8 +72,8 @@ class Job:
     older job. A job with a `byte_count` of 0 is not limited by the link, and its transfers are late after
     `hedge_seconds`. Without `uses_link`, the peer moves the bytes over other links. A transfer is late
     `wait_seconds` later than otherwise, at once if its source `is_withdrawn`, and else not while that
-    `is_excused`. `admit(source)` is asked last before a transfer starts, and returns 0 or the seconds after
-    which to ask again.
+    `is_excused`. `admit(job, source)` is asked last before a transfer starts, and returns 0 or the seconds
+    after which to ask again. A callback that references its job forms a cycle, which keeps the job's buffers.
     """
 
     required_count: int
@@ -93,7 +93,7 @@ class Job:
     is_excused: Callable[[Source], bool] = lambda _: False
     # The peer has some of the bytes already, so the duration is no sample.
     is_resumed: Callable[[Source], bool] = lambda _: False
-    admit: Callable[[Source], float] = lambda _: 0.0
+    admit: Callable[["Job", Source], float] = lambda _job, _source: 0.0
     # A factor of a source's `cost` that may change while the job runs.
     get_cost: Callable[[Source], float] = lambda _: 1.0
     tried: set[Source] = field(default_factory=set)
@@ -418,7 +418,7 @@ class Scheduler:
             if job.link_bytes and not (job.ignores_limit or self._has_window(job)):
                 self._limited_class = self._get_rank(job)[0]
                 return
-            if delay := job.admit(source):
+            if delay := job.admit(job, source):
                 self._admission_time = min(self._admission_time, now + delay)
                 return
             self._add_transfer(job, source, now)
