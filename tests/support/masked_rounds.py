@@ -2,7 +2,9 @@
 
 import numpy as np
 from blake3 import blake3
+from msgspec.structs import replace
 
+from fedvault.adapters.reader import build_payload
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, list_holders
 from fedvault.formats.round_records import MaskedUpdateRecord
@@ -13,7 +15,7 @@ from fedvault.masking.seeds import derive_seeds
 from fedvault.remote.inspectors import collect_approvals
 from fedvault.shards.cipher import BlobCipher
 from fedvault.shards.codec import encode_payload
-from fedvault.shards.fingerprints import hash_slices
+from fedvault.shards.fingerprints import compute_fingerprint, hash_slices
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.keys import wrap_content_key
 from tests.cluster.harness import TIMEOUT
@@ -75,8 +77,11 @@ def craft_valid_update(current, member, tensors=None):
         return CraftedUpdate(cluster, member, tensors)
     secret = cluster.get_client(member).home.load_secrets("decryption")[0]
     values = (flatten_tensors(item).astype(np.float32) for item in (tensors, current.parent.tensors))
-    fingerprint = bytes.fromhex(cluster.compute_adapter_fingerprint(tensors, member))
+    # The adapter's fingerprint selects the masks, and the statement has only its tag.
+    fingerprint = compute_fingerprint(build_payload(tensors, cluster.genesis.spec))
     masked = mask_update(current.parameters, member, secret, *values, fingerprint)
+    tag = bytes.fromhex(cluster.compute_adapter_fingerprint(tensors, member))
+    masked.masking = replace(masked.masking, adapter_fingerprint=tag)
     update = CraftedMaskedUpdate(cluster, member, current.head, masked)
     update.tensors = tensors
     return update
