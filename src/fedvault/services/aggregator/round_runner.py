@@ -5,6 +5,7 @@ import logging
 import math
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import replace
 from itertools import chain
 
@@ -150,19 +151,22 @@ class RoundRunner:
         async with start_tasks(self._inputs.measure_input(job, view)) as (read,):
             # Only a failure to read the update itself may count towards its exclusion.
             await self._parent.load_slices(job.slices, view)
-            try:
-                measurement = await read
-            except (IntegrityError, UnavailableError) as error:
-                if not job.is_retry:
-                    logger.warning("cannot read %s: %s", describe_blob(job.statement.blob.header), error)
-                self.coordinator.inputs.add_read_failure(
-                    job,
-                    time.monotonic(),
-                    self._inputs.get_wait_seconds(job),
-                    self._inputs.compute_progress_seconds(job),
-                )
-            else:
-                self.coordinator.inputs.add_measurement(job, measurement)
+            with suppress(IntegrityError, UnavailableError):
+                await read
+        # No await may follow the result, because the next poll cancels a job whose result it has.
+        try:
+            measurement = read.result()
+        except (IntegrityError, UnavailableError) as error:
+            if not job.is_retry:
+                logger.warning("cannot read %s: %s", describe_blob(job.statement.blob.header), error)
+            self.coordinator.inputs.add_read_failure(
+                job,
+                time.monotonic(),
+                self._inputs.get_wait_seconds(job),
+                self._inputs.compute_progress_seconds(job),
+            )
+        else:
+            self.coordinator.inputs.add_measurement(job, measurement)
 
     async def _project_input(self, job: jobs.ProjectInput) -> None:
         key, masking = (job.statement.member, job.statement.fingerprint), job.statement.masking
