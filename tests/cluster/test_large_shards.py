@@ -16,8 +16,10 @@ from tests.support.crafted_blobs import NODE, SENDER, EncodedBlob, call_node, ge
 from tests.support.storage import (
     get_endpoint,
     get_gauge,
+    get_owner,
     list_shard_files,
     load_key,
+    locate_shards,
     set_node_states,
     wait_for_full_redundancy,
 )
@@ -129,12 +131,14 @@ def test_abandoned_pieces_give_way_and_end_with_their_process_and_their_round(cl
 
 def test_large_shards_are_restored_copied_and_rebuilt(cluster):
     cluster.get_client().get_model()
-    names = [name for name in cluster.list_names("storage") if list_shard_files(cluster, name)]
-    (path,) = list_shard_files(cluster, names[0])
+    names = locate_shards(cluster, 0)
+    # A scrub checks only assigned shards. The node may lag the ledger, or have a hedged pull's spare copy.
+    wait_until(lambda: get_gauge(cluster, names[0], "unassigned_shard_count") == 0)
+    (path,) = (item for item in list_shard_files(cluster, names[0]) if item.match("0-*-0-0.shard"))
     expected = path.read_bytes()
     path.write_bytes(expected[:-100_000] + bytes(100_000))
-    cluster.run_cli("storage", "scrub", expected_status=None)
-    wait_until(lambda: path.read_bytes() == expected)
+    (result,) = cluster.run_cli("storage", "scrub", "--node", names[0], home=get_owner(names[0]))["nodes"]
+    assert result["checked_count"] == 1 and path.read_bytes() == expected
 
     set_node_states(cluster, names[1:2], "draining")
     wait_until(lambda: not list_shard_files(cluster, names[1]))
