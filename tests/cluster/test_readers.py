@@ -90,7 +90,7 @@ def test_replaced_and_new_aggregator_have_no_key_in_common(cluster):
 
 
 @pytest.mark.plaintext("it checks which readable updates a key opens")
-def test_auditor_releases_only_the_stalled_rounds_key_when_no_old_aggregator_is_left(create_cluster):
+def test_auditor_releases_no_earlier_rounds_key_when_no_old_aggregator_is_left(create_cluster):
     aggregation = {"aggregators": ["member-00"], "threshold": 1}
     cluster = create_cluster(aggregation=aggregation, rounds={"deadline_seconds": 100})
     cluster.run_round()
@@ -98,7 +98,9 @@ def test_auditor_releases_only_the_stalled_rounds_key_when_no_old_aggregator_is_
     execute_proposal(cluster, "--remove-aggregator", "member-00", "--add-aggregator", "member-01")
     cluster.start("member-01-aggregator")
     complete_key_rotation(cluster)
-    close_round(cluster, 2)
+    # Round 2 had no update, so it takes the new generation, and its closed phase may last only an instant.
+    assert (read_head(cluster).state.round.number, get_round_generation(cluster)) == (2, 1)
+    submit_updates(cluster, cluster.members, 2)
     cluster.run_cli("keys", "sync")
     assert len(cluster.get_client().wait_for_model(2, TIMEOUT).manifest.inputs) == 4
     assert list_update_generations(cluster, "member-01") == [1]
