@@ -21,7 +21,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 8. Inspectors hold the masks' seeds, and check each norm without reading the update. Only a majority computes, and each can add worker machines ([2000](2000-masked-rounds.md), [2521](2521-a-standby-uses-idle-cores.md), [2522](2522-worker-machines-of-an-inspector.md)).
 9. The default rule clips by a bound that knows the members' sizes. With masks, it comes from medians that the tolerated liars cannot set ([570](570-a-bound-that-knows-the-sizes.md), [2003](2003-bounds-that-liars-cannot-set.md)).
 10. No adapter or near copy enters two sums, and weights that expose an update must be accepted explicitly ([2190](2190-what-colluders-and-inspectors-learn.md), [2222](2222-a-third-privacy-test.md), [2623](2623-near-copies-that-passed.md)).
-11. A client protects its own update: it adds noise to values on a known grid, and refuses a concentrated change or a wrong parent ([2621](2621-dither.md), [2622](2622-concentrated-changes.md), [2620](2620-trainers-check-their-parent.md)).
+11. A client protects its own update: it adds noise to values on a known grid, refuses a wrong parent, and only warns where a refusal would stop ordinary training ([2621](2621-dither.md), [2620](2620-trainers-check-their-parent.md), [2628](2628-ordinary-training-comes-first.md)).
 12. The arithmetic is exact, so aggregators and auditors agree bit for bit ([40](40-segmented-arithmetic.md)).
 13. Each slice has a committee of five, of which three must agree. Standbys wait for machines that advance, and a slow machine resigns ([175](175-committees.md), [2090](2090-masked-rounds-in-the-coordinator.md), [2540](2540-standbys-wait-for-progress.md), [2544](2544-slow-machines-resign.md)).
 14. Members download a delta, of 8 bits for a large model, but whole models are stored, and only then certified ([2110](2110-the-model-delta.md), [2560](2560-8-delta-bits-by-default.md), [2381](2381-the-certificate-still-follows-the-shards.md)).

@@ -46,7 +46,7 @@ def create_first_log(home: Path, data_directory: Path) -> None:
     "--data-directory",
     type=click.Path(path_type=Path, exists=True, file_okay=False),
     required=True,
-    help="That of a validator that lost its vote log.",
+    help="That of a validator that takes part, with or without its vote log.",
 )
 @click.option("--absent", multiple=True, metavar="MEMBER", help="A validator that cannot start. Repeatable.")
 @offline_options
