@@ -37,7 +37,9 @@ and a retry must have the same bytes. So the integration adds the noise before i
 
 Near convergence a site's change stays large while the model barely moves, so its adapters are within a tenth of that change. That is exactly what a lying committee's almost unchanged parent causes,
 and the leak is the same. Recomputing each such parent would tell them apart, but would cost every trainer all inputs in every late round. So between masked rounds of one task, an adapter is now a near copy only if
-it has also moved by under a tenth of the parents' distance, as an old adapter under a new parent's name has. The manual states the leak. Training that reaches a site's own optimum from any parent is still refused.
+it has also moved by under a tenth of the parents' distance, as an old adapter under a new parent's name has. The manual states the leak.
+With that alone, a tester's committee certified the previous model plus 1e-7, and got an absent member's update to 0.02%. So the trainer does recompute a parent that is within a hundredth of its change from the earlier one.
+A correct model that has converged that far costs those downloads, and nothing else. Training that reaches a site's own optimum from any parent is still refused.
 
 ## The parent check
 

@@ -2,7 +2,7 @@
 
 import dataclasses
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, nullcontext
 from unittest import mock
 
 import numpy as np
@@ -20,7 +20,7 @@ from fedvault.shards.hashes import hash_chunk
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import TIMEOUT, wait_until, write_sliced_layout
 from tests.support import faulty_aggregators
-from tests.support.faulty_rounds import MANUAL_CLOSE
+from tests.support.faulty_rounds import MANUAL_CLOSE, flatten_tensors
 from tests.support.faulty_servers import record_fault, run_faulty, wrap_method
 from tests.support.masked_rounds import MASKED, MaskedRound
 
@@ -154,3 +154,41 @@ def test_invalid_shard_that_only_the_replayer_gets_does_not_discredit_it(cluster
     cluster.stop(cluster.genesis.config.nodes[holders[-1]].name)
     assert client.get_model(1, timeout=TIMEOUT).round_number == 1
     assert not client.run(model_replays.is_indisputable(client.session, 1), TIMEOUT)
+
+
+def attest_values(path):
+    """A behavior of a faulty aggregator, for a model of one slice."""
+
+    @wrap_method(Workspace, "unmask_sum")
+    def unmask_sum(original, *arguments):
+        record_fault()
+        return dataclasses.replace(original(*arguments), elements=np.load(path))
+
+
+@pytest.mark.parametrize("is_chosen", [False, True])
+def test_almost_unchanged_parent_is_refused_only_if_it_is_wrong(create_cluster, tmp_path, replay, is_chosen):
+    """Each site repeats its change. Those of the correct model 1 almost cancel."""
+    cluster = create_cluster(aggregation=MASKED, rounds=MANUAL_CLOSE)
+    factors = (1, 1, 1, 1) if is_chosen else (1, -1, 1, -0.99)
+
+    def submit_changes(current):
+        for member, factor in zip(cluster.members, factors, strict=True):
+            current.updates[member] = {
+                name: values + np.random.default_rng(0).normal(0, 1e-3, values.shape).astype("f4") * factor
+                for name, values in current.parent.tensors.items()
+            }
+        current.submit_updates()
+
+    first = MaskedRound(cluster)
+    np.save(path := tmp_path / "chosen.npy", (flatten_tensors(first.parent.tensors) + 1e-7).astype("f4"))
+    with (
+        run_faulty(cluster, attest_values, cluster.list_names("aggregator"), path)
+        if is_chosen
+        else nullcontext()
+    ):
+        submit_changes(first)
+        first.close()
+        first.auditor.wait_for_model(1, TIMEOUT)
+    with pytest.raises(RefusedError, match="it is not the sum") if is_chosen else nullcontext():
+        submit_changes(MaskedRound(cluster))
+    assert replay.call_count == (1 if is_chosen else len(cluster.members))

@@ -19,6 +19,7 @@ from fedvault.client.session import Session
 from fedvault.client.submitting.adapter_tags import list_adapter_tags
 from fedvault.client.submitting.earlier_updates import iterate_earlier_updates
 from fedvault.client.submitting.masked_updates import PinnedRound
+from fedvault.client.submitting.parent_checks import recompute_parent
 from fedvault.client.submitting.parents import list_16_bit_dtypes, read_parent_payload, view_compared_elements
 from fedvault.client.submitting.updates import NewUpdate
 from fedvault.errors import RefusedError
@@ -39,6 +40,9 @@ if TYPE_CHECKING:
 NEAR_COPY_FRACTION = 0.1
 # A model's export in 16 bits is within this fraction of its norm.
 EXPORT_FRACTION = 2.0**-8
+# A lying committee can certify a parent on which a training repeats. So a parent within this fraction of the
+# update's change from an earlier one is recomputed, which costs a download of its inputs.
+REPEATED_PARENT_FRACTION = 0.01
 LOCK_POLL_SECONDS = 0.005
 _SGD_ADVICE = (
     "SGD with small steps keeps its direction with any seed, so use other data or AdamW for this round"
@@ -107,6 +111,7 @@ class NearCopyCheck:
         self._parents: dict[RoundId, SketchEntry] = {}
         self._same_parent_updates: set[tuple[RoundId, bytes]] = set()
         self._radius_factor: float | None = None
+        self._suspects_parent = False
         self._rounding_directions: list[bytes] | None = None
         self._pending_logs: set[SketchLog | PrivacyLog] = set()
 
@@ -155,6 +160,8 @@ class NearCopyCheck:
         self._check_privacy(fingerprint := self._update.fingerprint, "equals")
         await self._check_certificates(fingerprint, "equals")
         await self._record_update(skips_checks=False)
+        if self._suspects_parent and self._round_state.parent:
+            await recompute_parent(self._session, self._round_state.parent)
         # Of two simultaneous calls, at least one finds the other's record.
         self._check_privacy(fingerprint, "equals")
         if self._privacy_log.privacy == "plaintext":
@@ -279,6 +286,8 @@ class NearCopyCheck:
         is_continued = is_same_task and not self._privacy_log.has_other_privacy(earlier.fingerprint)
         # As a model converges, a site's adapters move as little as their parents (journal/2628).
         if is_continued and not distance <= NEAR_COPY_FRACTION * parent_distance:
+            if other and distance <= NEAR_COPY_FRACTION * change_norm:
+                self._suspects_parent |= parent_distance <= REPEATED_PARENT_FRACTION * change_norm
             return None
         fraction = distance / change_norm if change_norm else math.inf
         return NearCopyError if await self._is_within_radius(fraction) else None

@@ -90,9 +90,9 @@ async def _fetch_parent_sketch(session: Session, head: Head, round_number: int, 
     return await asyncio.to_thread(_compute_sketch, session, payload, key)
 
 
-async def _replay_model(session: Session, head: Head, model: ModelReference) -> bool | None:
-    """Raise RefusedError if `model` is wrong. Return whether its round is right, or None without its keys."""
-    from fedvault.client.submitting.model_replays import find_model_fault, is_indisputable
+async def _replay_model(session: Session, head: Head, model: ModelReference) -> bool:
+    """Raise WrongParentError if `model` is wrong. Return False if the member lacks its round's keys."""
+    from fedvault.client.submitting.model_replays import find_model_fault
 
     set_stage(f"recomputing model {model.round_number}, which may be wrong", "unavailable")
     try:
@@ -101,7 +101,7 @@ async def _replay_model(session: Session, head: Head, model: ModelReference) -> 
         if error.code != "erased":
             # The round dates from before the member joined. Its own trainers check it.
             logger.warning("cannot recompute model %d: %s", model.round_number, error)
-            return None
+            return False
         fault = f"it may be wrong, and cannot be recomputed: {error}"
     if fault:
         refusal = WrongParentError(
@@ -111,11 +111,13 @@ async def _replay_model(session: Session, head: Head, model: ModelReference) -> 
         )
         refusal.head = head
         raise refusal
-    return await is_indisputable(session, model.round_number)
+    return True
 
 
 async def _replay_models(session: Session, head: Head, rounds: list[int], checks: ModelChecks) -> ModelChecks:
     """Return `checks` with the results. One right round proves that the accuser of `rounds` lies."""
+    from fedvault.client.submitting.model_replays import is_indisputable
+
     results = dict(checks.replayed_models)
     right_rounds = {model.round_number for model in results if results[model]}
     for number in sorted(rounds, key=lambda item: item not in right_rounds):
@@ -123,12 +125,18 @@ async def _replay_models(session: Session, head: Head, rounds: list[int], checks
         if model is None or model.round_number != number:
             continue
         is_right = results.get(model)
-        if is_right is None and (is_right := await _replay_model(session, head, model)) is not None:
+        if is_right is None and await _replay_model(session, head, model):
+            is_right = await is_indisputable(session, number)
             checks = replace(checks, replayed_models=(*checks.replayed_models, (model, is_right)))
             ModelCheckFile(session.home, session.ledger.task).save_checks(checks)
         if is_right:
             break
     return checks
+
+
+async def recompute_parent(session: Session, parent: ModelReference) -> None:
+    """Raise WrongParentError if `parent`, which is suspected without a dispute, is wrong."""
+    await _replay_model(session, session.ledger.head, parent)
 
 
 async def check_parent(session: Session, pinned: PinnedRound, update: NewUpdate) -> None:
