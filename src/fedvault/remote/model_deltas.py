@@ -137,7 +137,7 @@ class DeltaDownload:
 
         async def fetch_missing_deltas() -> None:
             # Only the table shows which slices an earlier download has left.
-            if self._draft.has_adopted_file:
+            if self._draft.has_adopted_file or self._draft.verified_slices:
                 await self._has_table.wait()
             await fetch(transfers, routes, receiver, reads, self._buffers)
 

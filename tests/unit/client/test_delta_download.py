@@ -16,6 +16,7 @@ from fedvault.masking.deltas import apply_delta
 from fedvault.remote import model_deltas
 from fedvault.remote.model_deltas import DeltaDownload
 from fedvault.remote.new_models import SliceReads, fetch_slices
+from fedvault.remote.payload_drafts import PayloadDraft
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.buffers import BufferPool
 from fedvault.shards.cipher import BlobCipher
@@ -34,7 +35,13 @@ STEP, REPLY_SECONDS, SLOW_SECONDS = 2.0**-10, 0.05, 3.0
 
 
 def run_download(
-    computed_seconds, table_seconds, liar_indexes=(), slow_indexes=(), dead_indexes=(), expected_key=bytes(32)
+    computed_seconds,
+    table_seconds,
+    liar_indexes=(),
+    slow_indexes=(),
+    dead_indexes=(),
+    expected_key=bytes(32),
+    create_draft=None,
 ):
     """Return the seconds, and the time and the member's index of each request that is no probe.
 
@@ -72,7 +79,14 @@ def run_download(
     async def fetch_cipher():
         return BlobCipher(consortium_id, header, expected_key)
 
-    download = DeltaDownload(genesis.get_definition(genesis.config), 1, 16, parent, BufferPool(0))
+    download = DeltaDownload(
+        genesis.get_definition(genesis.config),
+        1,
+        16,
+        parent,
+        BufferPool(0),
+        create_draft and create_draft(len(parent)),
+    )
     transfers, routes = Transfers(Pool(), read_clock=read_loop_time), ModelRoutes(genesis, genesis.config, ())
     payload, seconds = run_in_virtual_time(
         download.run(transfers, routes, "member-00", fetch_table, fetch_cipher, is_computed=False)
@@ -133,6 +147,14 @@ def test_wrong_deltas_are_replaced(table_seconds):
 def test_download_fails_if_every_delta_is_wrong(table_seconds):
     with pytest.raises(InvalidBlobError):
         run_download(0, table_seconds, liar_indexes=range(10))
+
+
+def test_slices_that_an_earlier_download_has_verified_for_another_model_are_read():
+    def create_draft(length):
+        (draft := PayloadDraft(length, BufferPool(0))).verified_slices.update((0, 1))
+        return draft
+
+    assert len(run_download(0, 5, create_draft=create_draft)[1]) == SLICE_COUNT
 
 
 @pytest.mark.parametrize("order", list(permutations(["liar", "table", "duplicate"])), ids="-".join)

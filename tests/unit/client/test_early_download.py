@@ -7,21 +7,15 @@ from unittest import mock
 import pytest
 
 from fedvault.client.downloads import blob_reads, early_downloads
+from fedvault.errors import RefusedError
 from tests.support.consortium import Consortium
 from tests.support.virtual_time import read_loop_time, run_in_virtual_time
 
 DOWNLOAD_SECONDS = 100
 
 
-@pytest.mark.parametrize(
-    ("byte_rate", "expected"),
-    [
-        (0, (b"from the holders", 1 + early_downloads.EARLY_STALL_SECONDS)),
-        (1000, (b"from the holders", 1 + early_downloads.EARLY_STALL_SECONDS)),
-        (10_000, (b"from the relays", DOWNLOAD_SECONDS)),
-    ],
-)
-def test_holders_replace_an_early_download_only_if_it_stalls(monkeypatch, tmp_path, byte_rate, expected):
+def read_new_model(monkeypatch, tmp_path, byte_rate, error_seconds=None):
+    """Return the payload and the seconds. The model is certified after 1 s."""
     consortium = Consortium()
     ledger = consortium.create_ledger()
     consortium.commit(
@@ -38,7 +32,9 @@ def test_holders_replace_an_early_download_only_if_it_stalls(monkeypatch, tmp_pa
     session.keyring.wait_for_model_cipher.return_value = mock.Mock()
 
     async def download_model(*arguments):
-        await asyncio.sleep(DOWNLOAD_SECONDS)
+        await asyncio.sleep(DOWNLOAD_SECONDS if error_seconds is None else error_seconds)
+        if error_seconds is not None:
+            raise RefusedError("this aggregator lacks that part of the model", "not_found")
         return b"from the relays"
 
     async def find_certified(*arguments, **options):
@@ -50,5 +46,28 @@ def test_holders_replace_an_early_download_only_if_it_stalls(monkeypatch, tmp_pa
     monkeypatch.setattr(early_downloads, "download_model", download_model)
     monkeypatch.setattr(blob_reads, "find_certified", find_certified)
     monkeypatch.setattr(blob_reads, "read_model_payload", mock.AsyncMock(return_value=b"from the holders"))
+    monkeypatch.setattr(
+        blob_reads, "download_certified_delta", mock.AsyncMock(return_value=b"from the delta")
+    )
     model, seconds = run_in_virtual_time(blob_reads.read_new_model(session, 1))
-    assert (model.payload, seconds) == expected
+    return model.payload, seconds
+
+
+@pytest.mark.parametrize(
+    ("byte_rate", "expected"),
+    [
+        (0, (b"from the holders", 1 + early_downloads.EARLY_STALL_SECONDS)),
+        (1000, (b"from the holders", 1 + early_downloads.EARLY_STALL_SECONDS)),
+        (10_000, (b"from the relays", DOWNLOAD_SECONDS)),
+    ],
+)
+def test_holders_replace_an_early_download_only_if_it_stalls(monkeypatch, tmp_path, byte_rate, expected):
+    assert read_new_model(monkeypatch, tmp_path, byte_rate) == expected
+
+
+@pytest.mark.parametrize("error_seconds", [0.5, 2])
+def test_delta_is_requested_again_after_a_failed_early_download(monkeypatch, tmp_path, error_seconds):
+    assert read_new_model(monkeypatch, tmp_path, 0, error_seconds) == (
+        b"from the delta",
+        max(error_seconds, 1),
+    )

@@ -1,4 +1,4 @@
-"""Downloads of a new model from its aggregators and relays. After any failure, its holders send it."""
+"""Downloads of a new model from its aggregators and relays. Otherwise its holders send it."""
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -36,6 +36,8 @@ class EarlyDownload:
         # The attested model, once its hash table has arrived.
         self._model: StoredModel | None = None
         self._is_delta = False
+        # Whether an error has ended the download. A stall or a cancellation is none.
+        self.has_failed = False
 
     @property
     def has_started(self) -> bool:
@@ -118,6 +120,7 @@ class EarlyDownload:
         async def try_download() -> memoryview | None:
             with suppress(FedvaultError):
                 return await download()
+            self.has_failed = True
             return None
 
         async with start_tasks(try_download()) as (self._task,):
