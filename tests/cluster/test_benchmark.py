@@ -220,8 +220,12 @@ def test_masked_rounds_clip_the_large_updates_that_the_warm_up_excludes(tmp_path
     assert report["peak_memory_bytes"]["front"] > 0
 
 
-def test_masked_check_refuses_a_model_with_one_other_update(create_cluster):
-    cluster = create_cluster(aggregation={"privacy": "masked"})
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16", "float16"])
+def test_masked_check_refuses_a_model_with_one_other_update(create_cluster, tmp_path, dtype):
+    """An update's norm is over 1 here, so a tolerance that grows with it would exceed every change."""
+    layout = write_small_layout(tmp_path, 2**18)
+    layout.write_text(json.dumps(json.loads(layout.read_text()) | {"dtype": dtype}))
+    cluster = create_cluster(layout=layout, aggregation={"privacy": "masked"})
     auditor = cluster.get_client()
     parent = auditor.get_model()
     cluster.run_round()

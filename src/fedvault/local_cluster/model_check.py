@@ -30,18 +30,30 @@ def _compute_bounds(norms: Mapping[str, float], sizes: Mapping[str, int]) -> dic
     }
 
 
-def _check_masked_manifest(manifest: Manifest, norms: Mapping[str, float], sizes: Mapping[str, int]) -> None:
+def _compute_max_dither(tensors: Tensors, dtype: str) -> Tensors:
+    """A sender dithers each 16-bit value by up to half a unit, which is 2**-25 for a subnormal float16."""
+    factor = {"bfloat16": 2**-8, "float16": 2**-11}[dtype]
+    return {name: np.abs(item.astype(np.float32)) * factor + 2**-25 for name, item in tensors.items()}
+
+
+def _check_masked_manifest(
+    manifest: Manifest,
+    norms: Mapping[str, float],
+    dither_norms: Mapping[str, float],
+    sizes: Mapping[str, int],
+) -> None:
     """`norms` are the true ones. Each input is clipped, and only an update of twice its bound is excluded."""
     declared, factors = manifest.norms or {}, {item.member: item.clip_factor for item in manifest.inputs}
     bounds = _compute_bounds(declared, sizes)
     for member, norm in norms.items():
-        if not norm * (1 - 1e-9) <= declared.get(member, -1) <= norm * NORM_ROUNDING:
+        min_norm, max_norm = norm - dither_norms.get(member, 0), norm + dither_norms.get(member, 0)
+        if not min_norm * (1 - 1e-9) <= declared.get(member, -math.inf) <= max_norm * NORM_ROUNDING:
             raise IntegrityError(
                 f"the manifest has norm={declared.get(member)} for {member}, expected {norm}"
             )
         bound, clipped_norm = bounds[member], declared[member] * factors.get(member, 1)
         if member in factors:
-            is_expected = min(norm, bound / MAX_NORM_CHANGE) <= clipped_norm <= 2 * bound
+            is_expected = min(min_norm, bound / MAX_NORM_CHANGE) <= clipped_norm <= 2 * bound
         else:
             is_expected = clipped_norm > 2 * bound
         if not is_expected:
@@ -82,6 +94,7 @@ def check_round_model(
         )
     scales_bounds = manifest.rule == "scaled_clipped_mean" and not parent.plan.steps
     parent_tensors, tolerance = get_tensors(parent), reference.ABSOLUTE_TOLERANCE
+    dither = None
     if config.is_masked:
         sizes = {member: config.weights[member] if scales_bounds else 1 for member in config.trainers}
         total_weight = sum(weights[item.member] for item in manifest.inputs)
@@ -90,7 +103,17 @@ def check_round_model(
         }
         expected = {name: tensor.astype(np.float64) for name, tensor in parent_tensors.items()}
         norms = reference.add_deltas(expected, parent_tensors, shares, get_update, thread_count)
-        _check_masked_manifest(manifest, norms, sizes)
+        dither_norms = {}
+        if (dtype := parent.spec.dtype) != "float32":
+            dither = {name: np.zeros(tensor.shape) for name, tensor in parent_tensors.items()}
+            dither_norms = reference.add_deltas(
+                dither,
+                dict.fromkeys(dither, np.zeros(())),
+                shares,
+                lambda member: _compute_max_dither(get_update(member), dtype),
+                thread_count,
+            )
+        _check_masked_manifest(manifest, norms, dither_norms, sizes)
         # Each input is rounded by less than one step, and the model's delta by one step or to `delta_bits`.
         step = _compute_max_step(config, parent, sizes) / total_weight
         change = max(
@@ -99,14 +122,8 @@ def check_round_model(
         tolerance = (len(manifest.inputs) + 1) * step + change / {8: 126, 16: 32_000}[
             config.rounds.delta_bits
         ]
-        if parent.spec.dtype != "float32":
-            # A sender dithers each 16-bit value by up to half a unit.
-            magnitude = max(np.abs(tensor).max(initial=0) for tensor in parent_tensors.values())
-            tolerance += (magnitude + max(norms.values())) * {"bfloat16": 2**-8, "float16": 2**-11}[
-                parent.spec.dtype
-            ]
     else:
         expected = reference.compute_clipped_mean(
             parent_tensors, weights, get_update, thread_count, scales_bounds=scales_bounds
         )
-    reference.check_model(get_tensors(model), expected, tolerance)
+    reference.check_model(get_tensors(model), expected, tolerance, dither)

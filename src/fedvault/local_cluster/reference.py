@@ -78,11 +78,17 @@ def compute_clipped_mean(
     return result
 
 
-def check_model(model: Tensors, expected: Tensors, tolerance: float = ABSOLUTE_TOLERANCE) -> None:
-    """Raise IntegrityError if an element is over `tolerance` and one float32 spacing from `expected`."""
+def check_model(
+    model: Tensors, expected: Tensors, tolerance: float = ABSOLUTE_TOLERANCE, dither: Tensors | None = None
+) -> None:
+    """Raise IntegrityError if an element is over `tolerance` and one float32 spacing from `expected`.
+
+    `dither` has a further tolerance for each element.
+    """
     if model.keys() != expected.keys():
         raise IntegrityError("the model's tensor names differ from those of the float64 computation")
     for name, values in expected.items():
         errors = np.abs(model[name] - values)
-        if not (errors <= np.spacing(np.abs(values).astype(np.float32)) + tolerance).all():
+        limits = np.spacing(np.abs(values).astype(np.float32)) + tolerance + (dither[name] if dither else 0)
+        if not (errors <= limits).all():
             raise IntegrityError(f"{name} differs from the float64 computation by up to {errors.max():.3g}")
