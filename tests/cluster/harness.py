@@ -14,7 +14,6 @@ from pathlib import Path
 from fedvault.adapters.base_config import read_base_config
 from fedvault.adapters.base_model import compute_base_digest, find_checkpoint, replace_base_digest
 from fedvault.adapters.reader import build_payload, create_spec
-from fedvault.client.submitting.adapter_tags import list_adapter_tags
 from fedvault.formats.blobs import SEGMENT_ELEMENTS
 from fedvault.founding.settings import convert_settings
 from fedvault.home.directory import Home
@@ -26,6 +25,7 @@ from fedvault.local_cluster.synthetic import generate_update, load_layout
 from fedvault.local_cluster.temporary import guard_cluster
 from fedvault.runtime.files import TEMPORARY_SUFFIX
 from fedvault.shards.fingerprints import compute_fingerprint
+from tests.support.independent_masking import derive_adapter_tag
 
 ADAPTERS = Path(__file__).parents[1] / "data" / "adapters"
 SMALL_MODEL = ADAPTERS / "llama_f32" / "reference"
@@ -195,11 +195,15 @@ class Cluster(ClusterDirectory):
         assert compute_fingerprint(payload, statement.blob.header.size) == statement.fingerprint
         return statement.adapter_fingerprint.hex()
 
+    def compute_adapter_tag(self, fingerprint, member):
+        """Return the `adapter_fingerprint` of the member's masked statement."""
+        return derive_adapter_tag(Home(self.get_home(member)).load_secrets("decryption")[0], fingerprint)
+
     def compute_adapter_fingerprint(self, tensors, member):
         """Return what the member's statement has in a round of the genesis's privacy."""
         fingerprint = compute_fingerprint(build_payload(tensors, self.genesis.spec))
         if self.genesis.config.is_masked:
-            return list_adapter_tags(Home(self.get_home(member)), fingerprint)[0].hex()
+            return self.compute_adapter_tag(fingerprint, member).hex()
         return fingerprint.hex()
 
     def run_round(self, members=None, task="default"):

@@ -11,7 +11,6 @@ import pytest
 from fedvault import Client, RefusedError
 from fedvault.adapters.reader import build_payload
 from fedvault.aggregation.partitions import plan_partitions
-from fedvault.client.submitting.adapter_tags import list_adapter_tags
 from fedvault.coordination import jobs
 from fedvault.shards.fingerprints import compute_fingerprint
 from fedvault.transfers.model_routes import ModelRoutes
@@ -61,7 +60,7 @@ def check_updates(cluster, current, members):
         for member in members:
             expected = compute_fingerprint(build_payload(current.updates[member], current.parent.spec))
             if current.head.round_config.is_masked:
-                expected = list_adapter_tags(cluster.get_client(member).home, expected)[0]
+                expected = cluster.compute_adapter_tag(expected, member)
             assert cluster.read_adapter_fingerprint(current.number, member, client) == expected.hex()
 
 

@@ -6,12 +6,16 @@ import numpy as np
 import pytest
 
 from fedvault.adapters.payload import get_dtype
+from fedvault.adapters.reader import build_payload
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.formats.round_records import MaskedModelRecord
+from fedvault.masking.dither import dither_update
+from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import complete_key_rotation, execute_proposal
 from tests.cluster.harness import TIMEOUT, write_sliced_layout
 from tests.cluster.task_support import MASKABLE_MODEL, create_task
 from tests.support.faulty_rounds import MANUAL_CLOSE, flatten_tensors
+from tests.support.independent_masking import derive_secret
 from tests.support.masked_rounds import INSPECTORS, MASKED, MaskedRound
 
 
@@ -94,6 +98,17 @@ def test_round_with_too_few_inputs_ends_without_a_model_or_seeds(shared_cluster)
     MaskedRound(cluster).finish()
 
 
+def dither_with_secret_key(current, member):
+    """Whoever could derive the key could subtract the noise."""
+    update, parent = current.updates[member], current.parent
+    (secret,) = current.cluster.get_client(member).home.load_secrets("decryption")
+    fingerprint = compute_fingerprint(build_payload(update, parent.spec))
+    key = derive_secret(secret, "dither", [current.parameters.context, fingerprint])
+    return dither_update(
+        *(flatten_tensors(item).astype(np.float32) for item in (update, parent.tensors)), key
+    )[:]
+
+
 @pytest.mark.parametrize("dtype", ["bfloat16", "float16"])
 def test_task_with_16_bit_updates_is_masked(create_cluster, tmp_path, dtype):
     layout = write_sliced_layout(tmp_path, 3)
@@ -104,7 +119,11 @@ def test_task_with_16_bit_updates_is_masked(create_cluster, tmp_path, dtype):
         current.submit_updates()
         for member in cluster.members:
             submitted = flatten_tensors(current.updates[member])
+            expected = dither_with_secret_key(current, member)
             current.updates[member] = cluster.get_client(member).open_update(current.number).tensors
+            np.testing.assert_allclose(
+                flatten_tensors(current.updates[member]), expected, 2e-7, current.parameters.step
+            )
             noise = np.abs(flatten_tensors(current.updates[member]) - submitted)
             half_units = np.spacing(np.abs(submitted).astype(get_dtype(dtype))).astype(np.float64) / 2
             assert (

@@ -17,7 +17,6 @@ from fedvault import Client, InvalidInputError, RefusedError
 from fedvault.adapters.payload import PayloadLayout
 from fedvault.adapters.reader import build_payload
 from fedvault.adapters.writer import save_adapter
-from fedvault.client.submitting.adapter_tags import has_adapter
 from fedvault.client.submitting.sketches import compute_sketch
 from fedvault.formats.encoding import encode
 from fedvault.home.directory import Home
@@ -58,7 +57,10 @@ def get_payload(cluster, update):
 def assert_adapter_is_certified(cluster, certificate, payload):
     ledger = (client := cluster.get_client()).session.ledger
     statement = client.run(ledger.get_record(certificate.ledger_index)).record.signed.statement
-    assert has_adapter(Home(cluster.get_home(MEMBER)), statement, compute_fingerprint(payload))
+    expected = compute_fingerprint(payload)
+    if statement.masking:
+        expected = cluster.compute_adapter_tag(expected, MEMBER)
+    assert statement.adapter_fingerprint == expected
 
 
 def get_refusal(client, update, parent):

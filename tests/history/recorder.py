@@ -2,9 +2,9 @@
 
 from functools import partial
 
-from fedvault.client.submitting.adapter_tags import list_adapter_tags
 from tests.history.lineage import UNKNOWN
 from tests.history.payloads import PayloadStore, compute_fingerprint, compute_json_digest, encode_payload
+from tests.support.independent_masking import derive_adapter_tag
 
 RETRYABLE_CODES = {"timeout", "no_quorum", "no_capacity", "unavailable"}
 
@@ -41,7 +41,8 @@ def _describe_log(entries):
 
 def save_tags(directory, home, fingerprint):
     """Record the adapter's tag under each secret that `home` has now."""
-    for tag in list_adapter_tags(home, bytes.fromhex(fingerprint)):
+    for secret in home.load_secrets("decryption"):
+        tag = derive_adapter_tag(secret, bytes.fromhex(fingerprint))
         PayloadStore(directory).save_tag(tag.hex(), fingerprint)
 
 

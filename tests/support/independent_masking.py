@@ -19,6 +19,14 @@ def hash_value(tag, value):
     return blake3(f"fedvault/4/{tag}\0".encode() + encode(value)).digest()
 
 
+def derive_secret(key, tag, value):
+    return blake3(f"fedvault/4/{tag}\0".encode() + encode(value), key=key).digest()
+
+
+def derive_adapter_tag(secret, fingerprint):
+    return derive_secret(secret, "adapter-tag", fingerprint)
+
+
 def compute_median_bound(member, norms, sizes):
     """`sizes` has every trainer of the round."""
     if not norms or not (median := median_low(norms.values())):
