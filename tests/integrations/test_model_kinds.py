@@ -90,16 +90,21 @@ class Task:
         return model
 
     def _average_dithered_inputs(self, number, update):
-        """An input differs from `update` by up to half of its change, or half a unit of 16 bits."""
+        """An input has unbiased noise of up to half of its change, or half a unit of 16 bits."""
         parent = self.client.get_model(number - 1).checkpoint_tensors
         clients = (self.cluster.get_client(member, self.name) for member in self.cluster.members)
         inputs = [client.open_update(number).tensors for client in clients]
+        products = np.zeros(2)
         for name, values in update.items():
             values = values.astype(np.float32)
             is_16_bit = not (values.view(np.uint32) % 2**13).any()
-            noise = np.maximum(np.abs(values - parent[name]) / 2, is_16_bit * 2**-8 * np.abs(values))
+            change = values - parent[name]
+            noise = np.maximum(np.abs(change) / 2, is_16_bit * 2**-8 * np.abs(values))
             tolerance = 1e-4 * np.abs(values) + (1e-2 if ".running_" in name else 1e-4 + noise)
             assert all(np.all(np.abs(tensors[name] - values) <= tolerance) for tensors in inputs), name
+            if ".running_" not in name:
+                products += np.vdot(inputs[0][name] - parent[name], change), np.vdot(change, change)
+        assert products[0] / products[1] == pytest.approx(1, abs=0.03)
         return {name: np.mean([tensors[name] for tensors in inputs], 0) for name in update}
 
 
@@ -288,8 +293,11 @@ def test_flower_ties_the_head_to_a_vocabulary_that_is_smaller_than_the_positions
     Task(cluster, tmp_path / "model-0").run_rounds(partial(run_flower, client), monkeypatch, 1)
 
 
+@pytest.mark.parametrize("privacy", ["masked", "plaintext"])
 @pytest.mark.parametrize("is_checkpoint", [True, False])
-def test_flower_trains_a_model_with_renamed_tensors(cluster, tmp_path, monkeypatch, caplog, is_checkpoint):
+def test_flower_trains_a_model_with_renamed_tensors(
+    cluster, tmp_path, monkeypatch, caplog, is_checkpoint, privacy
+):
     sizes = {"hidden_size": 32, "intermediate_size": 48, "num_hidden_layers": 1, "num_attention_heads": 4}
     config = transformers.ViTConfig(image_size=16, patch_size=8, **sizes)
     model, loaded = (transformers.ViTForImageClassification(config) for _ in range(2))
@@ -298,9 +306,10 @@ def test_flower_trains_a_model_with_renamed_tensors(cluster, tmp_path, monkeypat
     else:
         safetensors.torch.save_model(model, path := tmp_path / "model-0.safetensors")
     train = partial(run_flower, StateDictClient(model, IMAGES))
-    # A masked sender would dither the single step of Adam.
-    Task(cluster, path, "plaintext").run_rounds(train, monkeypatch).load_into(loaded)
-    torch.testing.assert_close(loaded.state_dict(), model.state_dict(), rtol=1e-4, atol=1e-4)
+    Task(cluster, path, privacy).run_rounds(train, monkeypatch).load_into(loaded)
+    # A masked sender dithers the single step of Adam by up to half of the learning rate 1e-3.
+    tolerance = 1e-4 + 5e-4 * (privacy == "masked")
+    torch.testing.assert_close(loaded.state_dict(), model.state_dict(), rtol=1e-4, atol=tolerance)
     assert "load_state_dict would skip" not in caplog.text
 
 
