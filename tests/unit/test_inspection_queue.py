@@ -116,3 +116,19 @@ def test_job_of_a_silent_machine_is_assigned_again_and_counts_once(create_inspec
         assert inspection.find_refusal() is None and not any(item.done() for item in exchanges)
 
     asyncio.run(run())
+
+
+def test_late_result_counts_only_for_the_inspection_of_its_challenge(create_inspection):
+    async def run():
+        expander, first, second = Expander([]), create_inspection(0), create_inspection(1)
+        task = asyncio.create_task(expander.complete_inspection(first))
+        late_job = await expander.exchange_job(None)
+        task.cancel()
+        await asyncio.wait([task])
+        task = asyncio.create_task(expander.complete_inspection(second))
+        job = await expander.exchange_job(None)
+        await expander.exchange_job(create_result(late_job))
+        assert job.first_index == late_job.first_index
+        assert (first.projections, second.projections) == ({job.first_index: project_masks(late_job)}, {})
+
+    asyncio.run(run())

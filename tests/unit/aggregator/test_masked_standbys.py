@@ -110,6 +110,19 @@ def test_standby_replaces_a_machine_that_lags_in_a_burst(counts, expected_ranks)
     assert list_ranks(SLACK_SECONDS) == expected_ranks
 
 
+@pytest.mark.parametrize(("high_count", "expected_rank"), [(2, 1), (3, 0)])
+def test_counts_of_two_liars_make_no_machine_lag(high_count, expected_rank):
+    """A standby has the rank 0 once it replaces a lagging machine."""
+    standby = Standby(8, announced_count=4, measured_counts=(8, 0))
+    view, policy, partition = standby.view, standby.policy, standby.view.ranked_partitions[3]
+    high_machines = (*partition.committee[:2], partition.committee[4])[:high_count]
+    for machine in view.neighbors:
+        policy.add_count(machine, 8 * (machine in high_machines))
+    policy.observe_progress(view, standby.inputs, view.own_partitions, Timers(0))
+    demand = policy.create_demand(view, standby.inputs, partition, False, Timers(SLACK_SECONDS))
+    assert demand.standby_rank == expected_rank
+
+
 @pytest.mark.parametrize(
     ("active_count", "standby_counts", "expected_ranks"),
     [(5, (8,), [0, 1]), (6, (8,), [1, None]), (5, (6,), [0, 0]), (5, (6, 8), [0, 0]), (8, (6,), [1, None])],

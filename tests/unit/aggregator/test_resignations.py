@@ -2,11 +2,11 @@
 
 import pytest
 
-from fedvault.aggregation.partitions import Machine
+from fedvault.aggregation.partitions import Machine, plan_partitions
 from fedvault.coordination import jobs
 from fedvault.coordination.coordinator import Coordinator
 from fedvault.coordination.inputs import CERTIFIED_PRIORITY
-from fedvault.coordination.resignations import RESIGNED_ROUND_COUNT, Resignations
+from fedvault.coordination.resignations import RESIGNED_ROUND_COUNT, Resignations, reorder_committees
 from fedvault.coordination.standbys import SLACK_SECONDS
 from fedvault.formats.aggregator_requests import PartitionAttestation, PartitionReport, RoundReport
 from fedvault.formats.masking import PROJECTION_BYTES
@@ -84,10 +84,29 @@ def test_resigned_machine_stops_reading_and_its_standby_becomes_active(current):
     assert list_active_reads(standby.poll(0)) == {standby.view.partitions[0].slices}
 
 
-@pytest.mark.parametrize(("last_round", "is_resigned"), [(0, False), (1, True)])
-def test_resignation_from_an_earlier_round_lasts_until_its_last_round(current, last_round, is_resigned):
+@pytest.mark.parametrize(("last_round", "is_resigned"), [(0, False), (1, False), (2, True), (3, True)])
+def test_resignation_from_an_earlier_round_lasts_until_its_last_round(last_round, is_resigned):
+    current = Round(5, 5, privacy="masked")
+    consortium, ledger = current.consortium, current.ledger
+    consortium.run_round(ledger)
+    current.updates = {"member-00": consortium.create_update(ledger.head, "member-00")}
+    current.commit(current.updates["member-00"])
+    assert ledger.head.state.round.number == 2
     coordinator = create_coordinator(current, current.committee[0], {current.committee[0]: last_round})
     assert bool(list_active_reads(coordinator.poll(0))) != is_resigned
+
+
+def test_resignation_changes_no_committee_of_a_plaintext_round():
+    current = Round()
+    view = create_coordinator(current, current.committee[1], {current.committee[0]: 1}).view
+    assert not view.resigned and view.first_committee == current.committee
+
+
+def test_resigned_machine_stays_ahead_of_the_standbys_of_an_overdue_round(current):
+    (partition, *_) = plan_partitions(current.consortium.genesis, current.ledger.head.config, (), 1)
+    first, *others = partition.committee
+    (reordered,) = reorder_committees([partition], {first}, 5)
+    assert len(others) == 7 and reordered.committee == (*others[:4], first, *others[4:])
 
 
 def test_replacement_does_not_resign_for_its_added_partition(current):

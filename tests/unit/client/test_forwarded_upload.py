@@ -12,7 +12,7 @@ from fedvault.formats.config import Endpoint
 from fedvault.formats.requests import StoreShard
 from fedvault.formats.signatures import SigningKey
 from fedvault.network.pool import ConnectionPool
-from fedvault.remote.forwarded_uploads import MAX_OPENING_COUNT, ForwardedUpload
+from fedvault.remote.forwarded_uploads import ForwardedUpload
 from fedvault.remote.transfers import Transfers
 from fedvault.shards.geometry import Geometry
 from fedvault.transfers.scheduler import UPLOAD
@@ -31,10 +31,11 @@ GATEWAY_NODES = [
 class SimulatedNodes(ConnectionPool):
     """`faults` has "dead" or "silent" by node id. `on_window(count)` precedes each forwarded window."""
 
-    def __init__(self, faults=(), on_window=lambda count: None):
+    def __init__(self, faults=(), on_window=lambda count: None, window_seconds=0):
         super().__init__(SigningKey(bytes(32)))
         self.faults, self.on_window, self.false_reports = dict(faults), on_window, ()
         self.stripes, self.opening_counts, self.first_stripes = {}, Counter(), []
+        self._window_seconds, self._link = window_seconds, asyncio.Lock()
 
     async def call(self, endpoint, request, response_type, body=b"", **options):
         node_id = next(node.node_id for node in NODES + GATEWAY_NODES if node.endpoint == endpoint)
@@ -46,6 +47,9 @@ class SimulatedNodes(ConnectionPool):
             stripes = self.stripes.setdefault(node_id, set())
             missing = bytes(stripe not in stripes for stripe in GEOMETRY.stripes)
             return missing if any(missing) else Receipt(node_id, bytes(64))
+        if self._window_seconds:
+            async with self._link:
+                await asyncio.sleep(self._window_seconds)
         self.on_window(len(self.first_stripes))
         self.first_stripes.append(first := request.first_stripe)
         failed_indexes = list(self.false_reports)
@@ -125,9 +129,10 @@ def test_holder_that_fails_during_the_upload_lacks_only_the_earlier_stripes(is_r
 
 
 def test_false_reports_of_failed_holders_replace_none_and_cost_few_tables():
-    (nodes := SimulatedNodes()).false_reports = tuple(range(64))
+    """Each window takes long enough for the openings that the previous one's report has caused."""
+    (nodes := SimulatedNodes(window_seconds=0.6)).false_reports = tuple(range(64))
     assert run_upload(nodes) == list(range(6))
-    assert max(nodes.opening_counts.values()) <= MAX_OPENING_COUNT + 1
+    assert max(nodes.opening_counts.values()) == 5
 
 
 def measure_gateway_upload(stalled_endpoints):

@@ -8,6 +8,7 @@ import pytest
 
 from fedvault.errors import RefusedError
 from fedvault.formats.blobs import BlobHeader, Code, PayloadShape, Receipt
+from fedvault.formats.config import Identity
 from fedvault.formats.requests import ReadShard, StoreShard
 from fedvault.runtime.tasks import start_background_task
 from fedvault.services.read_limits import MAX_READS_PER_PERIOD
@@ -37,8 +38,8 @@ class OpenUpload:
         )
         self._whole_uploads, self._data = uploads, data
         self.uploads = partial_uploads.PartialUploads(node, uploads)
-        self._reads = Reads(node, self.uploads)
-        self._reads.freshness.wait_until_recent = mock.AsyncMock(return_value=True)
+        self.reads = Reads(node, self.uploads)
+        self.reads.freshness.wait_until_recent = mock.AsyncMock(return_value=True)
 
     def _get_peer(self, role):
         return next(item for item in self.node.genesis.config.identities.values() if item.role == role)
@@ -61,7 +62,7 @@ class OpenUpload:
         return await self.uploads.store_chunks(self.upload, range(stripe, stripe + 1), self.chunks[stripe])
 
     async def read_chunk(self, stripe, role="aggregator"):
-        reply = await self._reads.read_shard(self._get_peer(role), ReadShard(self.blob, 0, stripe, 1, True))
+        reply = await self.reads.read_shard(self._get_peer(role), ReadShard(self.blob, 0, stripe, 1, True))
         if reply.on_sent:
             reply.on_sent()
         assert reply.value == self.table
@@ -90,6 +91,15 @@ async def test_refused_reads(monkeypatch, tmp_path, cause):
         assert await upload.read_chunk(1) == upload.chunks[1]
     with pytest.raises(RefusedError, match="has no shard"):
         await upload.read_chunk(cause != "missing_chunk", "auditor" if cause == "auditor" else "aggregator")
+
+
+@run_async
+async def test_open_upload_is_refused_to_an_aggregator_that_the_task_lacks(tmp_path):
+    upload = await OpenUpload(tmp_path).open_upload()
+    await upload.store_chunk(1)
+    peer = Identity("aggregator", "member-09-aggregator", "member-09")
+    with pytest.raises(RefusedError, match="may not read"):
+        await upload.reads.read_shard(peer, ReadShard(upload.blob, 0, 1, 1, True))
 
 
 async def wait_for_release(upload):
