@@ -171,10 +171,10 @@ def test_delta_of_8_bits_is_refused_for_running_statistics(create_cluster, tmp_p
 
 def test_buffer_with_data_statistics_does_not_make_new_training_a_near_copy(create_cluster, tmp_path):
     """Each site's buffer has the same values in every round, and 99.9% of the change's norm."""
-    state = {"feature_mean": np.zeros(768, np.float32), "weight": np.zeros((80, 80), np.float32)}
+    state = {"feature_mean": np.zeros(64, np.float32), "weight": np.zeros((80, 80), np.float32)}
     save_file(state, path := tmp_path / "model-0.safetensors")
     cluster = create_cluster(model=path, aggregation={"privacy": "masked"})
-    site_means = np.random.default_rng(0).normal(0, 3, (4, 768)).astype(np.float32)
+    site_means = np.random.default_rng(0).normal(0, 10, (4, 64)).astype(np.float32)
 
     def train_site(parent, index, seed):
         change = np.random.default_rng([index, seed]).normal(0, 0.02, (80, 80)).astype(np.float32)
