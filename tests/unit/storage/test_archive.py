@@ -13,22 +13,24 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec import structs
 
-from fedvault.errors import InvalidInputError, UnavailableError
-from fedvault.formats.blobs import BlobHeader, Code, PayloadShape
+from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
+from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Code, PayloadShape
 from fedvault.formats.config import LossHistory
 from fedvault.formats.requests import ReadShard, Status
 from fedvault.formats.round_ids import build_round_id
-from fedvault.formats.state import BlobEntry
+from fedvault.formats.state import BlobEntry, ModelReference
 from fedvault.ledger.storage.node_states import replace_node_state
 from fedvault.local_cluster.ports import reserve_ports
 from fedvault.remote.node_probes import OUTAGE_GAUGE
 from fedvault.services.archive_faults import ArchiveFault
 from fedvault.services.archive_settings import ArchiveSettings, Credentials
 from fedvault.services.storage import own_state, quota
+from fedvault.services.storage.archive import mover
 from fedvault.services.storage.archive.index import ArchiveIndex
 from fedvault.services.storage.archive.mover import Mover
-from fedvault.services.storage.archive.object_store import ArchiveError, ObjectStore
+from fedvault.services.storage.archive.object_store import ArchiveError, ArchiveTimeoutError, ObjectStore
 from fedvault.services.storage.archive.shard_archive import open_archive
 from fedvault.services.storage.assignments import Assignment, AssignmentDatabase
 from fedvault.services.storage.own_state import OwnStateController
@@ -40,7 +42,7 @@ from fedvault.shards.hashes import verify_table
 from tests.cluster.harness import run_cli
 from tests.support.encoded_blobs import encode_blob
 from tests.support.http_proxy import requires_tinyproxy, run_tinyproxy
-from tests.support.object_stores import HOST, alter_shards, requires_minio, run_minio, run_proxy
+from tests.support.object_stores import HOST, alter_shards, flip_bit, requires_minio, run_minio, run_proxy
 from tests.support.stored_shard import StoredShard
 
 SETTINGS = ArchiveSettings("s3://bucket/a/b", "http://127.0.0.1:1", "us-east-1", 1)
@@ -130,8 +132,8 @@ def test_node_without_an_archive_does_not_import_the_library():
     assert subprocess.run([sys.executable, "-c", code]).returncode == 0
 
 
-def create_assignment(round_id, consortium_id=bytes(32), element_count=10):
-    header = BlobHeader(round_id, "member-00", PayloadShape(0, element_count, 4), Code(2, 1))
+def create_assignment(round_id, consortium_id=bytes(32), element_count=10, member="member-00"):
+    header = BlobHeader(round_id, member, PayloadShape(0, element_count, 4), Code(2, 1))
     blob, table, (data, *_) = encode_blob(consortium_id, header, bytes(header.length))
     return Assignment(BlobEntry(0, bytes(32), blob, (0, 2, 4), (0,) * 3), 0, False, None), table, data
 
@@ -200,9 +202,9 @@ class ArchivedShard(StoredShard):
         node.archive = open_archive(settings, "node", node.files, node.database)
         node.archive.is_writable, node.quota = True, quota.DiskQuota(node.replica, node.files, node.archive)
 
-    def add_shard(self, round_number, element_count):
+    def add_shard(self, round_number, element_count, member="member-00"):
         node = self.node
-        assignment, table, data = create_assignment(round_number, node.consortium_id, element_count)
+        assignment, table, data = create_assignment(round_number, node.consortium_id, element_count, member)
         image = node.files.create_image(verify_table(node.consortium_id, assignment.entry.blob, table), 0)
         image.data[:] = data
         node.files.write(image, 0)
@@ -242,6 +244,95 @@ def test_failed_read_back_keeps_the_file_and_leaves_no_version(tmp_path, proxy):
     stored.move_shards()
     assert stored.path.exists() and stored.node.archive.list_faults() == {ArchiveFault.ALTERING}
     assert not proxy.minio.list_versions(stored.bucket) and not stored.node.database.count_damaged()
+
+
+@requires_minio
+@pytest.mark.parametrize("fraction", [0.1, 0.5, 0.9])
+def test_wrong_byte_in_any_window_of_an_object_keeps_the_file(tmp_path, proxy, monkeypatch, fraction):
+    stored, put_object = ArchivedShard(tmp_path, proxy), ObjectStore.put_object
+    stored.move_shards()
+    large = stored.add_shard(2, 5_000_000)[0]
+
+    def put_altered_object(store, name, file):
+        data = file.read()
+        put_object(store, name, io.BytesIO(flip_bit(data, int(fraction * len(data)))))
+
+    monkeypatch.setattr(ObjectStore, "put_object", put_altered_object)
+    monkeypatch.setattr(mover, "READ_WINDOW_BYTES", 2**20)
+    stored.move_shards()
+    assert stored.node.files.list_keys() == [large.key]
+    assert not proxy.minio.list_versions(stored.bucket, large.key.file_name)
+
+
+@requires_minio
+def test_parent_of_the_current_round_stays_on_the_disk(tmp_path, proxy):
+    stored = ArchivedShard(tmp_path, proxy)
+    replica, (_, parent) = (
+        stored.node.replica,
+        (stored.add_shard(item, 10, MODEL_MEMBER)[0] for item in (3, 4)),
+    )
+    current = structs.replace(replica.state.round, parent=ModelReference(4, bytes(32)))
+    replica.state = structs.replace(replica.state, round=current)
+    stored.move_shards()
+    assert stored.node.files.list_keys() == [parent.key]
+
+
+@requires_minio
+def test_object_of_an_upload_without_a_reply_is_deleted_and_never_during_that_upload(tmp_path, proxy):
+    """The collector skips the keys in `incoming`."""
+    stored, incoming_counts = ArchivedShard(tmp_path, proxy), []
+    (key,) = stored.node.files.list_keys()
+
+    def drop_reply(method, path, reply):
+        incoming_counts.append(stored.node.incoming[key])
+        return 500, [], b""
+
+    proxy.alter_reply = drop_reply
+    stored.move_shards()
+    assert stored.path.exists() and proxy.minio.list_versions(stored.bucket) and set(incoming_counts) == {1}
+    proxy.clear_faults()
+    asyncio.run(stored.node.archive.delete_object(key))
+    assert not proxy.minio.list_versions(stored.bucket) and not stored.node.incoming
+
+
+@requires_minio
+def test_deletion_removes_every_version_and_believes_only_the_listing(proxy):
+    bucket = proxy.minio.create_bucket(is_versioned=True)
+    store = ObjectStore(proxy.minio.create_settings(bucket, endpoint=proxy.endpoint), "node")
+    for _ in range(3):
+        store.put_object("a", io.BytesIO(b"data"))
+    forward_request = proxy.forward_request
+
+    def ignore_deletions(method, *arguments):
+        return (204, [], b"") if method == "DELETE" else forward_request(method, *arguments)
+
+    with (
+        mock.patch.object(proxy, "forward_request", ignore_deletions),
+        pytest.raises(ArchiveError) as caught,
+    ):
+        store.delete_object("a")
+    assert caught.value.fault == ArchiveFault.UNDELETABLE and len(proxy.minio.list_versions(bucket, "")) == 3
+    store.delete_object("a")
+    assert not proxy.minio.list_versions(bucket, "")
+
+
+@requires_minio
+@pytest.mark.parametrize("second_fault", ["error", "timeout", "outage"])
+def test_shard_is_damaged_only_if_its_second_read_fails_in_a_working_bucket(tmp_path, proxy, second_fault):
+    stored, read_count = ArchivedShard(tmp_path, proxy), 0
+    stored.move_shards()
+
+    def fail_read(*arguments):
+        nonlocal read_count
+        if (read_count := read_count + 1) == 2 and second_fault == "timeout":
+            raise ArchiveTimeoutError()
+        if read_count == 2 and second_fault == "outage":
+            stored.node.archive.record_fault("read_probe", ArchiveError(ArchiveFault.UNREACHABLE))
+        raise ArchiveError(ArchiveFault.FAILING)
+
+    with mock.patch.object(stored.node.archive, "apply_read", fail_read), pytest.raises(FedvaultError):
+        stored.read()
+    assert (read_count, stored.node.database.count_damaged()) == (2, second_fault == "error")
 
 
 @requires_minio
