@@ -67,6 +67,8 @@ class Task:
     def run_rounds(self, train, monkeypatch, round_count=2):
         """Return the last model, after checking that each one equals the first member's update."""
         submit_update, updates = Client.submit_update, []
+        # Only the Flower client makes a single step of a fresh Adam.
+        is_sign_update = getattr(train, "func", None) is run_flower
 
         def submit_for_all(client, update, **options):
             updates.append(update)
@@ -80,7 +82,7 @@ class Task:
         for number, update in enumerate(updates, 1):
             model = self.client.get_model(number)
             if model.manifest.privacy == "masked":
-                update = self._average_dithered_inputs(number, update)
+                update = self._average_dithered_inputs(number, update, is_sign_update)
             for name, values in update.items():
                 # A statistic's scale multiplies its rounding error.
                 tolerance = 1e-2 if ".running_" in name else 1e-4
@@ -89,8 +91,8 @@ class Task:
                 )
         return model
 
-    def _average_dithered_inputs(self, number, update):
-        """An input has unbiased noise of up to half of its change, or half a unit of 16 bits."""
+    def _average_dithered_inputs(self, number, update, is_sign_update):
+        """An input has unbiased noise of up to half a unit of 16 bits, or half of a sign update's change."""
         parent = self.client.get_model(number - 1).checkpoint_tensors
         clients = (self.cluster.get_client(member, self.name) for member in self.cluster.members)
         inputs = [client.open_update(number).tensors for client in clients]
@@ -99,7 +101,7 @@ class Task:
             values = values.astype(np.float32)
             is_16_bit = not (values.view(np.uint32) % 2**13).any()
             change = values - parent[name]
-            noise = np.maximum(np.abs(change) / 2, is_16_bit * 2**-8 * np.abs(values))
+            noise = np.maximum(is_sign_update * np.abs(change) / 2, is_16_bit * 2**-8 * np.abs(values))
             tolerance = 1e-4 * np.abs(values) + (1e-2 if ".running_" in name else 1e-4 + noise)
             assert all(np.all(np.abs(tensors[name] - values) <= tolerance) for tensors in inputs), name
             if ".running_" not in name:
