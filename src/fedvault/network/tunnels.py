@@ -7,7 +7,7 @@ A session's TLS runs end to end in a stream, so a gateway can only delay or end 
    A gateway to which the last connection attempt has failed comes last, and is retried in the background.
 2. A gateway fails for a server if it opens no stream, or if the session breaks or ends before its calls.
    A gateway can imitate a proxy's reset and a server's restart, so those count too, except for the end of a
-   session with a server on the gateway's own port, which its member could end anyway.
+   session with a server on the gateway's own port that was old or productive enough for the bytes it lost.
 3. It also fails if a handshake or an echo is late while few bodies arrive through it. That covers a stall,
    a delay and a throttle. The server's timeout then doubles, since the server or the link may be the cause.
 4. When a handshake ends, the gateways that had failed for that server move to the end of the order.
@@ -27,7 +27,7 @@ from fedvault.formats.config import Endpoint
 from fedvault.formats.encoding import encode
 from fedvault.network import frames
 from fedvault.network.client_connection import ANY_SERVER_KEY, ClientConnection, Peer, PendingCall
-from fedvault.network.limits import DEFAULT_LIMITS, Limits
+from fedvault.network.limits import DEFAULT_LIMITS, STREAM_WINDOW_BYTES, Limits
 from fedvault.network.pool import ConnectionPool
 from fedvault.network.routes import GATEWAY_NAME
 from fedvault.network.sockets import close_in_forked_children, parse_address
@@ -41,6 +41,8 @@ MAX_TIMEOUT_FACTOR = 16
 # A slow gateway is kept if the others were no faster within this time, but never below this rate.
 RATE_LIFETIME_SECONDS = 300.0
 MIN_SLOW_BYTE_RATE = 50e3
+# The end of a session can lose one stream window, which is a small part of this many bytes of bodies.
+MIN_PRODUCTIVE_BYTES = 8 * STREAM_WINDOW_BYTES
 
 
 def parse_gateways(text: str | None) -> list[str]:
@@ -125,7 +127,8 @@ class Tunnel:
         self._owner, self._gateway, self._route, self._peer = owner, gateway, route, peer
         self._loop = asyncio.get_running_loop()
         self._stream: Stream | None = None
-        self._counted_bytes = peer.body_bytes
+        self._counted_bytes = self._start_bytes = peer.body_bytes
+        self._start_time = self._loop.time()
         self._echo: PendingCall | None = None
         self._echo_check_count = self._echo_start_bytes = 0
         self._has_failed = self._has_handshake = False
@@ -186,7 +189,11 @@ class Tunnel:
     def record_failure(self, *, is_timeout: bool = False) -> None:
         """Send the server's next session through another gateway."""
         is_own_port = self._has_handshake and self.gateway_address == self._peer.address
-        if self._has_failed or (is_own_port and not is_timeout):
+        is_loss_minor = (
+            self._peer.body_bytes - self._start_bytes >= MIN_PRODUCTIVE_BYTES
+            or self._loop.time() - self._start_time >= self._owner.limits.gateway_timeout
+        )
+        if self._has_failed or (is_own_port and is_loss_minor and not is_timeout):
             return
         route, self._has_failed = self._route, True
         route.failed.add(self._gateway)

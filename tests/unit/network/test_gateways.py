@@ -242,6 +242,19 @@ async def test_server_on_a_gateways_port_is_reached_through_that_gateway_also_af
 
 
 @run_async
+async def test_client_leaves_a_gateway_that_ends_new_sessions_with_a_server_on_its_own_port():
+    async with start_network(2, limits=Limits(gateway_timeout=600)) as network:
+        (correct, faulty), drop_stream = network.gateways, FAULTS["drop"]()
+        faulty.transform = lambda send, payload: (
+            drop_stream(send, payload) if len(faulty.seen) > STREAM_WINDOW_BYTES else send(payload)
+        )
+        reply, endpoint = bytearray(len(BODY)), create_endpoint(network.servers[1].address)
+        assert await network.pool.call(endpoint, Transfer(len(BODY)), bool, into=memoryview(reply))
+        assert reply == BODY and correct.seen
+        assert sum(item.last_stream_id for item in faulty.multiplexers) == 1
+
+
+@run_async
 async def test_client_leaves_a_gateway_that_refuses_it_in_the_name_of_an_unpinned_server():
     async with start_network(2, limits=Limits(gateway_timeout=600)) as network:
         impostor = Server(OTHER_KEY, handle_call, Echo, find_identity={GATEWAY_KEY.public_key: CLIENT}.get)
