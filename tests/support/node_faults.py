@@ -32,7 +32,7 @@ def create_store_without_moves():
 
 
 def find_first_vote_minute(
-    monkeypatch, faults_by_minute, counts_shard_votes=True, sources=(2, 4, 6), status=None
+    monkeypatch, faults_by_minute, counts_shard_votes=True, sources=(2, 4, 6), get_status=lambda: None
 ):
     """A fault of None is an outage, and a number is the round of a missing shard."""
 
@@ -42,7 +42,7 @@ def find_first_vote_minute(
     async def probe_node(pool, consortium_id, node, entry, includes_chunk):
         if get_fault() in (None, entry and entry.blob.header.round_id):
             raise UnavailableError("the probe failed")
-        return None if entry else status
+        return None if entry else get_status()
 
     consortium = Consortium(6)
     ledger = consortium.create_ledger()

@@ -468,6 +468,9 @@ def test_moves_wait_for_a_claimed_outage_only_on_a_filling_disk(tmp_path):
 
     # The owner's declaration has no history, and two lost holders leave no redundancy.
     assert is_postponed(history) and not is_postponed(None) and not is_postponed(history, history)
+    header = structs.replace(header, code=Code(1, 3))
+    entry = structs.replace(entry, blob=encode_blob(bytes(32), header, bytes(header.length))[0])
+    assert is_postponed(history, history) and not is_postponed(history, None)
     node.quota.compute_usage_fraction = lambda: 0.5
     assert not is_postponed(history)
     node.quota.compute_usage_fraction = lambda: 0.7

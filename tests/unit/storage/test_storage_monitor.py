@@ -81,9 +81,13 @@ def test_lost_shard_counts_against_the_node_once_its_member_has_no_moves(monkeyp
     assert type(check.overdue_claims[name]) is expected_type
 
 
-def test_claimed_outage_of_an_archive_delays_the_vote_by_one_day(monkeypatch):
-    status = Status("ready", 0, 0, 0.0, gauges={OUTAGE_GAUGE: 1})
-    minute = find_first_vote_minute(monkeypatch, [1] * 1500, status=status)
+@pytest.mark.parametrize("unclaimed_minutes", [range(0), range(1000, 1020)], ids=["steady", "interrupted"])
+def test_claimed_outage_of_an_archive_delays_the_vote_by_one_day(monkeypatch, unclaimed_minutes):
+    def get_status():
+        is_claimed = int(read_loop_time() // 60) not in unclaimed_minutes
+        return Status("ready", 0, 0, 0.0, gauges={OUTAGE_GAUGE: int(is_claimed)})
+
+    minute = find_first_vote_minute(monkeypatch, [1] * 1500, get_status=get_status)
     assert abs(minute - 1440 - find_first_vote_minute(monkeypatch, [1] * 60)) <= 1
 
 
