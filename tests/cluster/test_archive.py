@@ -272,6 +272,10 @@ def test_erasure_deletes_an_unreadable_object_and_an_upload_that_ends_after_it(c
         wait_until(lambda: not minio.list_keys(bucket, root), interval=0.2)
 
 
+def has_shard_file(cluster, name, pattern):
+    return any(path.match(pattern) for path in list_shard_files(cluster, name))
+
+
 def test_parent_of_a_rollback_returns_to_the_disks_and_scrub_finds_restored_objects(create_cluster, minio):
     cluster, bucket = create_cluster(storage=STORAGE), minio.create_bucket()
     names = cluster.list_names("storage")
@@ -295,7 +299,9 @@ def test_parent_of_a_rollback_returns_to_the_disks_and_scrub_finds_restored_obje
 
     execute_proposal(cluster, "--rollback", 2)
     root = get_shard_root(cluster, 2, "")
-    wait_until(lambda: len(list_shard_copies(cluster, root)) == 6)
+    # A node's trash may also have the spare copy of a hedged pull.
+    for index, name in enumerate(locate_shards(cluster, 2)):
+        wait_until(lambda name=name, pattern=f"2-{root}-{index}-*": has_shard_file(cluster, name, pattern))
     minio.delete_bucket(bucket)
     cluster.restart(*cluster.list_names("aggregator"))
     assert cluster.run_round().round_number > 3
