@@ -202,6 +202,8 @@ def test_object_that_the_server_finds_corrupt_is_rebuilt(cluster, minio):
     wait_until_archived(cluster, NODE)
     assert minio.read_object(bucket, key) == data
     assert "has lost objects" in find_archive_problem(cluster, NODE)
+    start_nodes(cluster, [NODE], minio.create_settings(bucket))
+    assert "losing" in list_faults(cluster, NODE)
 
 
 def test_bucket_with_object_lock_gets_no_shard(cluster, minio):

@@ -3,6 +3,7 @@
 Only a node with an archive has them. The bucket's listing and the inventory of the disk derive them again.
 """
 
+import math
 import sys
 from typing import NamedTuple
 
@@ -20,6 +21,7 @@ from fedvault.services.storage.assignments import (
 from fedvault.services.storage.shard_files import ShardKey
 
 _UNLISTED_PROPERTY = "archive_unlisted_records"
+_LOSS_TIME_PROPERTY = "archive_loss_time"
 _POSITION = "round = {0}.round AND member = {0}.member"
 _KEY = (
     "round = {0}.round AND root = {0}.root AND shard_index = {0}.shard_index AND generation = {0}.generation"
@@ -137,3 +139,11 @@ class ArchiveIndex:
             f" (SELECT 1 FROM unarchived WHERE {_POSITION.format('assigned')}) LIMIT ?",
             limit,
         )
+
+    def get_loss_time(self) -> float:
+        """Return the Unix time at which the node last found an object lost, or -inf."""
+        stored = self._database.get_property(_LOSS_TIME_PROPERTY)
+        return decode(stored, float) if stored else -math.inf
+
+    def put_loss_time(self, unix_time: float) -> None:
+        self._database.put_property(_LOSS_TIME_PROPERTY, unix_time)

@@ -111,13 +111,14 @@ class ShardArchive:
     ) -> None:
         self._files, self._store, self._location = files, store, location
         self.index = ArchiveIndex(database)
+        self._loss_time = self.index.get_loss_time()
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
         self._other_slots = asyncio.Semaphore(MAX_OTHER_REQUESTS)
         self._faults: dict[Operation, ArchiveFault] = {} if store else {"read_probe": ArchiveFault.DETACHED}
         # A slow request is reported for this long.
         self.slow_report_seconds = 0.0
         # Monotonic times. Those of a listing and of a probe are the start of the last one that has ended.
-        self.listing_time = self._write_probe_time = self._loss_time = self.late_upload_deadline = -math.inf
+        self.listing_time = self._write_probe_time = self.late_upload_deadline = -math.inf
         self._probe_lock, self.move_needed = asyncio.Lock(), asyncio.Event()
         self._failed_upload_times: dict[ShardKey, float] = {}
         # The shards whose deletion has started.
@@ -143,7 +144,7 @@ class ShardArchive:
         faults, now = set(self._faults.values()), time.monotonic()
         if self._store and now < self._store.slow_time + self.slow_report_seconds:
             faults.add(ArchiveFault.SLOW)
-        if now < self._loss_time + LOSS_REPORT_SECONDS:
+        if time.time() < self._loss_time + LOSS_REPORT_SECONDS:
             faults.add(ArchiveFault.LOSING)
         return faults or (set() if self.is_writable else {ArchiveFault.UNCHECKED})
 
@@ -157,10 +158,11 @@ class ShardArchive:
         self._failed_upload_times = recent | {key: now}
 
     def record_loss(self, reason: str) -> None:
-        """The fault outlasts the shard's restoration, which would otherwise hide a recurring loss."""
+        """The fault outlasts a restart and the shard's restoration, which would hide a recurring loss."""
         if ArchiveFault.LOSING not in self.list_faults():
             logger.error("the archive %s has lost an object: %s", self._location, reason)
-        self._loss_time = time.monotonic()
+        self._loss_time = time.time()
+        self.index.put_loss_time(self._loss_time)
 
     def record_fault(self, operation: Operation, error: ArchiveError) -> None:
         if error.fault not in self._faults.values():
