@@ -119,6 +119,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2582 The rate of a very slow link](2582-the-rate-of-a-very-slow-link.md) | Completed transfers measure it, so waiting ones are not duplicated. | Holds |
 | [2583 A large upload on a busy host](2583-a-large-upload-on-a-busy-host.md) | Large shards start at once, and the checks of the values run beside them. | Holds |
 | [2584 A client's writes, and a round of 2 GB](2584-a-clients-writes-and-a-round-of-2-gb.md) | The outbox and the model's copy cost no time here. No process needs 1 GB. | Holds |
+| [2585 Slow uploads and deltas under faults](2585-slow-uploads-and-deltas-under-faults.md) | A stored shard ends its open uploads, a silent forwarder loses all its windows, and a failed delta is requested again. | Holds |
 | [2620 Trainers check their parent](2620-trainers-check-their-parent.md) | A trainer recomputes a masked model that is disputed or has moved too far, and submits nothing on a wrong one. | Revised by [2628](2628-ordinary-training-comes-first.md) |
 | [2621 Dither](2621-dither.md) | A sender adds noise to 16-bit values and to Adam's first step, so that no sum separates them. | Revised by [2628](2628-ordinary-training-comes-first.md) |
 | [2622 Concentrated changes](2622-concentrated-changes.md) | A client refuses a change whose 256 largest values leave under a quarter of its norm. | Revised by [2628](2628-ordinary-training-comes-first.md) |

@@ -2,13 +2,16 @@
 
 import asyncio
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from fedvault import Client
 from fedvault.formats.blobs import Blob, BlobHeader
 from fedvault.formats.storage_requests import FailedIndexes, ForwardStripes
 from fedvault.ledger.storage.placement import select_nodes
+from fedvault.remote.forwarded_uploads import ForwardedUpload
 from fedvault.remote.shard_writer import rank_upload_nodes
 from fedvault.services.storage.ingest.partial_uploads import PartialUploads
 from fedvault.services.storage.reads import Reads
@@ -104,6 +107,20 @@ def test_each_gateways_own_nodes_forward_and_a_dead_holder_is_replaced(create_cl
     assert sum(forwarded_bytes.values()) > 2.6 * length
     assert sorted(sorted(forwarded_bytes, key=forwarded_bytes.get)[-2:]) == gateway_members
     check_round(cluster)
+
+
+def test_preferred_forwarders_alternate_between_the_gateways(create_cluster, tmp_path):
+    """The first holders, which forward by default, can be the gateways' nodes by chance."""
+    cluster = create_slow_trainer(create_cluster, tmp_path, 70)
+    endpoints = cluster.genesis.config.validator_endpoints
+    gateways = [endpoints[name].address for name in ("member-02", "member-03")]
+    with (
+        mock.patch.object(ForwardedUpload, "run", autospec=True, side_effect=ForwardedUpload.run) as run,
+        Client(cluster.get_home(MEMBER), gateway=",".join(gateways)) as client,
+    ):
+        parent = client.get_model()
+        client.submit_update(cluster.create_update(MEMBER, 1, parent), parent=parent)
+    assert [endpoint.address for endpoint in run.call_args.args[1]] == 2 * gateways
 
 
 @pytest.mark.parametrize("behavior", ["forward_nothing", "forward_wrong_bytes", "stall_forwarding"])

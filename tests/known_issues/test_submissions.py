@@ -1,5 +1,6 @@
 """Known issues of submissions that are interrupted, or that skip the client's checks."""
 
+from collections import Counter
 from unittest import mock
 
 import pytest
@@ -10,6 +11,7 @@ from tests.cluster.harness import TIMEOUT
 from tests.cluster.task_support import create_task
 from tests.known_issues.support import KnownIssueError, known_issue
 from tests.support.interrupted_submissions import CrashError, submit_until_reserved
+from tests.support.simulated_forwarders import GATEWAY_NODES, measure_gateway_upload
 from tests.support.storage import locate_shards
 
 MEMBER = "member-00"
@@ -82,3 +84,15 @@ def test_16_bit_update_is_saved_by_round_number_while_the_parents_holders_are_do
     except UnavailableError as error:
         cluster.get_client(MEMBER).submit_update(update, parent=parent, timeout=TIMEOUT)
         raise KnownIssueError("the submission waits for the parent") from error
+
+
+@known_issue
+def test_forwarder_that_stalls_every_second_window_costs_a_few_seconds():
+    window_counts = Counter()
+
+    def is_stalled(endpoint):
+        window_counts[endpoint] += 1
+        return endpoint.address == GATEWAY_NODES[0].endpoint.address and window_counts[endpoint] % 2
+
+    if (delay := measure_gateway_upload(is_stalled) - measure_gateway_upload()) > 10:
+        raise KnownIssueError(f"the upload takes {delay:.0f} s longer")
