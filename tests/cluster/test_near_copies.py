@@ -1,6 +1,7 @@
 """Repeated training enters no second sum, and new training is not mistaken for it."""
 
 from contextlib import closing
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -8,8 +9,11 @@ from safetensors.numpy import save_file
 
 from fedvault import Client, RefusedError
 from fedvault.adapters.payload import get_dtype
+from fedvault.adapters.reader import build_payload
+from fedvault.formats.encoding import encode
 from fedvault.integrations.participant import Participant
 from fedvault.integrations.updates import RepeatedUpdateError
+from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import PRIVACIES, TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
@@ -211,3 +215,17 @@ def test_new_training_that_is_small_beside_the_parents_rounding_is_saved(create_
     near_copy["weight"].view(np.uint16).ravel()[np.abs(near_copy["weight"]).argmin()] ^= 1
     assert_refused(client, near_copy, parent)
     assert client.submit_update(create_update(2), parent=parent, timeout=TIMEOUT).round_number == 4
+
+
+def test_no_query_has_the_fingerprint_of_a_refused_masked_adapter(create_cluster):
+    cluster = create_cluster(aggregation={"privacy": "masked"})
+    client, update = cluster.get_client(MEMBER), cluster.create_update(MEMBER, 1)
+    parent, ledger = cluster.run_round(), client.session.ledger
+    assert_refused(client, refused := create_near_copy(update), parent)
+    execute_proposal(cluster, "--rollback", 1)
+    with mock.patch.object(ledger, "run_query", wraps=ledger.run_query) as run_query:
+        assert_refused(client, {name: values + np.float32(1e-7) for name, values in refused.items()}, parent)
+    fingerprint = compute_fingerprint(build_payload(refused, cluster.genesis.spec))
+    assert run_query.called and not any(
+        fingerprint in bytes(encode(call.args[0])) for call in run_query.call_args_list
+    )

@@ -16,7 +16,7 @@ from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, TypeAlias
 
 from fedvault.client.session import Session
-from fedvault.client.submitting.adapter_tags import list_adapter_tags
+from fedvault.client.submitting.adapter_tags import list_adapter_tags, list_ledger_keys
 from fedvault.client.submitting.earlier_updates import iterate_earlier_updates
 from fedvault.client.submitting.masked_updates import PinnedRound
 from fedvault.client.submitting.parent_checks import recompute_parent
@@ -30,6 +30,7 @@ from fedvault.formats.state import FingerprintEntry
 from fedvault.home.privacy_log import MaskedRequest, PrivacyLog
 from fedvault.home.sketch_log import SketchEntry, SketchLog
 from fedvault.ledger.access.authorization import RETRAINING_ADVICE
+from fedvault.ledger.heads import Head
 from fedvault.runtime.tasks import gather_all
 
 if TYPE_CHECKING:
@@ -60,10 +61,13 @@ class ScaledCopyError(NearCopyError):
 _Comparison: TypeAlias = Callable[[SketchEntry, SketchEntry], Awaitable[type[NearCopyError] | None]]
 
 
-def _list_earlier_keys(session: Session, fingerprint: bytes) -> list[bytes]:
+async def _list_earlier_keys(session: Session, head: Head, fingerprint: bytes) -> list[bytes]:
     """Return the ledger's keys for a recorded adapter. No validator gets a masked one's fingerprint."""
-    if not PrivacyLog(session.home, "plaintext").has_other_privacy(fingerprint):
+    if PrivacyLog(session.home, "masked").has_other_privacy(fingerprint):
         return [fingerprint]
+    if not PrivacyLog(session.home, "plaintext").has_other_privacy(fingerprint):
+        # The adapter was refused before its upload, or an earlier release has recorded it.
+        return await list_ledger_keys(session, head, [fingerprint])
     requests = PrivacyLog(session.home, "masked").list_requests(fingerprint)
     return [*list_adapter_tags(session.home, fingerprint), *{item.fingerprint for item in requests}]
 
@@ -72,7 +76,8 @@ async def _refuse_input(session: Session, entry: SketchEntry) -> None:
     """Raise RefusedError if the update of `entry` is an input of a decision, or can still become one."""
     ledger, member = session.ledger, session.home.name
     head = await ledger.read_barrier()
-    queries = (FingerprintQuery(member, key) for key in _list_earlier_keys(session, entry.fingerprint))
+    keys = await _list_earlier_keys(session, head, entry.fingerprint)
+    queries = (FingerprintQuery(member, key) for key in keys)
     uses = await gather_all(ledger.run_query(query, FingerprintEntry | None, head) for query in queries)
     use: FingerprintEntry | None = max(filter(None, uses), key=lambda item: item.is_disclosed, default=None)
     current, is_pending = head.state.current_rounds.get(split_round_id(entry.round_id)[0]), False
