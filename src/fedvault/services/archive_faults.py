@@ -40,7 +40,11 @@ class ArchiveFault(Enum):
         "does not delete every version of an object, which prevents erasure",
         "Use a bucket without object lock, and allow the keys to list and delete versions",
     )
-    FAILING = "rejects requests", "The node's log has the provider's error code"
+    # A MinIO server with a full disk answers with status 400 and the code IncompleteBody.
+    FAILING = (
+        "rejects requests, perhaps because its server's disk is full",
+        "Check that disk. The node's log has the provider's error code",
+    )
     DETACHED = (
         "is not the one that --archive names, so its shards are unavailable",
         f"Restart the node with the archive in the file `{LOCATION_FILE_NAME}` of its data directory, or see "

@@ -16,7 +16,10 @@ if TYPE_CHECKING:
     from fedvault.client.queries.storage_forecast import StorageForecast
     from fedvault.client.queries.storage_status import NodeStatus, StorageStatus
 
-UNREADABLE_MESSAGE = "blobs are unreadable. Start the unreachable and lost nodes, and erase none of them"
+UNREADABLE_MESSAGE = (
+    "blobs are unreadable. Start the nodes that are down, and erase none of them. "
+    "For a running node, `fedvault doctor` names the fault, such as an outage of its archive"
+)
 
 
 def _list_problems(node: "NodeStatus") -> list[str]:
@@ -45,7 +48,7 @@ def _format_status(
     if status.unreadable_count:
         yield f"Error: {UNREADABLE_MESSAGE}"
     if not repair.pending_shard_count:
-        waiting = "waiting for the unreachable nodes to return, or to be declared lost"
+        waiting = "waiting for the unreachable nodes or archives to return, or to be declared lost"
         yield f"Repair: {waiting if status.degraded_count else 'nothing to do'}"
     else:
         pending = f"Repair: {repair.pending_shard_count} shards ({format_bytes(repair.pending_bytes)}) to go"
