@@ -139,7 +139,7 @@ def run_round_with_node(cluster):
         (kill_server, "unreachable", "is unreachable"),
         (fill_bucket, "full", "is full"),
         (revoke_credentials, "refusing", "refuses the credentials"),
-        (quote_credentials, "failing", "rejects requests"),
+        (quote_credentials, "failing", "rejects requests, perhaps because its server's disk is full"),
         (alter_bytes, "altering", "returns other bytes"),
     ],
 )
@@ -276,6 +276,8 @@ def test_outage_of_one_bucket_moves_no_shard(create_cluster, minio):
         wait_until(lambda: len(proxy.requests) > request_count)
         assert f"{NODE} failed a probe: the node's archive" in cluster.read_log("member-01-storage-0")
         assert get_gauge(cluster, NODE, "shard_count") == shard_count
+        # Repairers do not wait for a node that reports damage.
+        assert not get_gauge(cluster, NODE, "damaged_shard_count")
         assert {node.state for node in get_storage_status(cluster).nodes} == {"active"}
         proxy.clear_faults()
         wait_for_full_redundancy(cluster)

@@ -32,7 +32,13 @@ def create_store_without_moves():
 
 
 def find_first_vote_minute(
-    monkeypatch, faults_by_minute, counts_shard_votes=True, sources=(2, 4, 6), get_status=lambda: None
+    monkeypatch,
+    faults_by_minute,
+    counts_shard_votes=True,
+    sources=(2, 4, 6),
+    get_status=lambda: None,
+    error_message="the node's archive is unreachable",
+    first_minute=0,
 ):
     """A fault of None is an outage, and a number is the round of a missing shard."""
 
@@ -41,7 +47,7 @@ def find_first_vote_minute(
 
     async def probe_node(pool, consortium_id, node, entry, includes_chunk):
         if get_fault() in (None, entry and entry.blob.header.round_id):
-            raise UnavailableError("the probe failed")
+            raise UnavailableError(error_message)
         return None if entry else get_status()
 
     consortium = Consortium(6)
@@ -67,4 +73,5 @@ def find_first_vote_minute(
 
     monkeypatch.setattr(node_check, "probe_node", probe_node)
     monkeypatch.setattr(node_check, "find_confirming_holders", mock.AsyncMock(return_value=sources))
-    return next((minute for minute, vote in enumerate(run_in_virtual_time(request_votes())[0]) if vote), None)
+    votes = run_in_virtual_time(request_votes())[0]
+    return next((minute for minute, vote in enumerate(votes) if vote and minute >= first_minute), None)

@@ -19,6 +19,8 @@ from fedvault.shards.hashes import verify_shard, verify_table
 
 # A node has this gauge while it can read no archived shard.
 OUTAGE_GAUGE = "has_archive_outage"
+# The start of the error for a shard that a node cannot read because of its archive.
+ARCHIVE_ERROR_PREFIX = "the node's archive"
 PROBES_PER_LOSS_PERIOD = 20
 MIN_PROBE_INTERVAL_SECONDS = 0.5
 MAX_PROBE_INTERVAL_SECONDS = 60.0

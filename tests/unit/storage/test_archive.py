@@ -458,9 +458,9 @@ def test_moves_wait_for_a_claimed_outage_only_on_a_filling_disk(tmp_path):
     node.pool.call, node.quota.compute_usage_fraction = mock.AsyncMock(return_value=status), lambda: 0.7
     outages = archive_outages.ArchiveOutages(node, mock.Mock())
 
-    def is_postponed(*histories):
+    def is_postponed(*histories, node_ids=(2, 4)):
         node.replica.config = config
-        for node_id, item in zip((2, 4), histories, strict=False):
+        for node_id, item in zip(node_ids, histories, strict=False):
             node.replica.config = replace_node_state(node.replica.config, node_id, "lost", item)
         with mock.patch.object(archive_outages, "wait_at_most", side_effect=lambda wait, _: wait.close()):
             asyncio.run(outages.poll_lost_nodes())
@@ -470,10 +470,17 @@ def test_moves_wait_for_a_claimed_outage_only_on_a_filling_disk(tmp_path):
     assert is_postponed(history) and not is_postponed(None) and not is_postponed(history, history)
     header = structs.replace(header, code=Code(1, 3))
     entry = structs.replace(entry, blob=encode_blob(bytes(32), header, bytes(header.length))[0])
-    assert is_postponed(history, history) and not is_postponed(history, None)
+    # Nodes 2 and 3 belong to one member, and node 4 to another.
+    entry = structs.replace(entry, holders=(0, 2, 3, 4))
+    assert is_postponed(history, history, node_ids=(2, 3))
+    assert not is_postponed(history, None, node_ids=(2, 3)) and not is_postponed(history, history)
     node.quota.compute_usage_fraction = lambda: 0.5
     assert not is_postponed(history)
     node.quota.compute_usage_fraction = lambda: 0.7
+    assert is_postponed(history)
+    status.gauges["damaged_shard_count"] = 1
+    assert not is_postponed(history)
+    status.gauges["damaged_shard_count"] = 0
     assert is_postponed(history)
     node.pool.call.side_effect = UnavailableError("the node is down")
     assert not is_postponed(history)

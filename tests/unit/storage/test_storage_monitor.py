@@ -91,6 +91,27 @@ def test_claimed_outage_of_an_archive_delays_the_vote_by_one_day(monkeypatch, un
     assert abs(minute - 1440 - find_first_vote_minute(monkeypatch, [1] * 60)) <= 1
 
 
+def create_outage_status(first_minute=0):
+    return Status("ready", 0, 0, 0.0, gauges={OUTAGE_GAUGE: int(read_loop_time() >= 60 * first_minute)})
+
+
+def test_node_cannot_save_one_validators_grace_period_for_a_later_day(monkeypatch):
+    """With claims to the validators in turns, no quorum would ever vote."""
+    options = {"get_status": lambda: create_outage_status(1500), "first_minute": 1510}
+    assert find_first_vote_minute(monkeypatch, [1] * 1520, **options) == 1510
+
+
+def test_day_without_a_failed_challenge_renews_the_grace_period(monkeypatch):
+    faults = [1] * 60 + [0] * 1500 + [1] * 120
+    assert find_first_vote_minute(monkeypatch, faults, get_status=create_outage_status) is None
+
+
+def test_outage_of_an_archive_excuses_no_damaged_shard(monkeypatch):
+    options = {"get_status": create_outage_status, "error_message": "the shard is damaged"}
+    minute = find_first_vote_minute(monkeypatch, [1] * 60, **options)
+    assert minute is not None and minute == find_first_vote_minute(monkeypatch, [1] * 60)
+
+
 def test_shard_without_enough_sources_gets_no_vote(monkeypatch):
     assert find_first_vote_minute(monkeypatch, [1] * 120, sources=[2]) is None
 

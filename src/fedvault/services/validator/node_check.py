@@ -21,12 +21,14 @@ from fedvault.ledger.training.masked_rows import find_masked_round
 from fedvault.ledger.transition import find_finished_task
 from fedvault.network.pool import ConnectionPool
 from fedvault.remote.node_probes import (
+    ARCHIVE_ERROR_PREFIX,
     OUTAGE_GAUGE,
     PROBE_TIMEOUT_SECONDS,
     find_confirming_holders,
     probe_node,
 )
 from fedvault.runtime.tasks import gather_all
+from fedvault.services.validator.outage_grace import OutageGrace
 
 MAX_REPORTS_PER_REPORTER = 4
 
@@ -39,7 +41,14 @@ class NodeCheck:
     The node can keep a report from its quorum, so the collection of votes for a node's report has a timeout.
     """
 
-    def __init__(self, ledger: Ledger, pool: ConnectionPool, public_key: bytes, node_id: int) -> None:
+    def __init__(
+        self,
+        ledger: Ledger,
+        pool: ConnectionPool,
+        public_key: bytes,
+        node_id: int,
+        grace: OutageGrace | None = None,
+    ) -> None:
         self._ledger, self._pool, self._public_key, self._node_id = ledger, pool, public_key, node_id
         self._consortium_id = ledger.genesis.consortium_id
         # Concurrent chunks would share the node's link, so that false reports could make them all time out.
@@ -51,7 +60,7 @@ class NodeCheck:
         self._collected_seconds: dict[BlobName, float] = {}
         # The shards that have failed for `lost_after_seconds`, and that the other holders could rebuild.
         self.overdue_claims: dict[BlobName, ShardLossClaim | LossClaim] = {}
-        self.claims_archive_outage = False
+        self._grace, self._claims_archive_outage = grace or OutageGrace(), False
 
     @property
     def has_reports(self) -> bool:
@@ -120,17 +129,34 @@ class NodeCheck:
             config = config.add_task(finished.config)
         return identity.organization in config.for_task(header.task).trainers
 
-    async def passes_probe(self, entry: BlobEntry | None = None) -> bool:
+    async def _find_probe_error(self, entry: BlobEntry | None) -> FedvaultError | None:
         node = self._ledger.head.config.nodes[self._node_id]
         includes_chunk = entry is not None and self._may_demand_chunk(entry.blob.header)
-        with suppress(FedvaultError):
+        try:
             status = await probe_node(
                 self._pool, self._consortium_id, node, entry, includes_chunk=includes_chunk
             )
-            if status:
-                self.claims_archive_outage = bool(status.gauges.get(OUTAGE_GAUGE))
-            return True
-        return False
+        except FedvaultError as error:
+            return error
+        if status:
+            self._claims_archive_outage = bool(status.gauges.get(OUTAGE_GAUGE))
+        return None
+
+    async def passes_probe(self) -> bool:
+        return await self._find_probe_error(None) is None
+
+    def _excuse_failure(self, entry: BlobEntry, error: FedvaultError) -> bool:
+        """Record a failed challenge, and return whether an outage of the node's archive excuses it.
+
+        The node must blame the archive for this very shard, which it does not for damage on its disk.
+        """
+        head, now = self._ledger.head, asyncio.get_running_loop().time()
+        return (
+            self._grace.record_failure(now, head.config.storage.lost_after_seconds, head.state.record_count)
+            and self._claims_archive_outage
+            and ARCHIVE_ERROR_PREFIX in str(error)
+            and self._grace.may_be_archived(entry)
+        )
 
     def _find_claim(self, name: BlobName) -> ShardLossClaim | None:
         """Return None unless the node holds a shard of that blob, and the ledger would move it."""
@@ -151,8 +177,9 @@ class NodeCheck:
                 self.overdue_claims.pop(name, None)
                 return None
         async with self._challenge_lock:
-            if claim is None or await self.passes_probe(claim.entry):
-                return self._discard_blob(name)
+            error = await self._find_probe_error(claim.entry) if claim else None
+        if claim is None or error is None or self._excuse_failure(claim.entry, error):
+            return self._discard_blob(name)
         self._failed_seconds[name] = self._failed_seconds.get(name, -elapsed_seconds) + elapsed_seconds
         if self._failed_seconds[name] >= config.storage.lost_after_seconds:
             # An unreadable blob keeps its holders, whose owners may still restore their files.
@@ -182,10 +209,6 @@ class NodeCheck:
         for names in self._reports.values():
             if name in names:
                 names.remove(name)
-
-    def discard_reports(self) -> None:
-        for name in {*self._failed_seconds, *(name for names in self._reports.values() for name in names)}:
-            self._discard_blob(name)
 
     async def check_shards(self, elapsed_seconds: float) -> None:
         """Challenge each reported shard, and add `elapsed_seconds` to the time of each that fails again."""

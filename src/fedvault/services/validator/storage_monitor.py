@@ -9,6 +9,7 @@ An outage only pauses a shard's timer. The validators to which a storage node re
 import asyncio
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -43,11 +44,9 @@ from fedvault.remote.node_probes import (
 from fedvault.remote.timed_votes import collect_timed_votes
 from fedvault.runtime.tasks import cancel_tasks, gather_all, start_background_task
 from fedvault.services.validator.node_check import NodeCheck
+from fedvault.services.validator.outage_grace import OutageGrace
 from fedvault.services.validator.queries import LedgerQueries
 from fedvault.shards.errors import describe_blob
-
-# In units of `lost_after_seconds`, so a day by default.
-MAX_ARCHIVE_OUTAGE_PERIODS = 48
 
 logger = logging.getLogger(__name__)
 
@@ -77,8 +76,8 @@ class StorageMonitor:
         self._consortium_id = ledger.genesis.consortium_id
         self._pool = ConnectionPool(key)
         self._watches: dict[int, _Watch] = {}
-        # By node: when it first and last claimed an outage of its archive.
-        self._outage_times: dict[int, tuple[float, float]] = {}
+        # By node. A grace period outlasts the node's watch.
+        self._graces = defaultdict[int, OutageGrace](OutageGrace)
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def close(self) -> None:
@@ -135,7 +134,7 @@ class StorageMonitor:
             raise RefusedError(f"no storage node in service has node_id={node_id}", "not_found")
         if (watch := self._watches.get(node_id)) is None:
             watch = self._watches[node_id] = _Watch(
-                NodeCheck(self._ledger, self._pool, self._key.public_key, node_id)
+                NodeCheck(self._ledger, self._pool, self._key.public_key, node_id, self._graces[node_id])
             )
             task = start_background_task(self._watch_node(node_id, watch))
             self._tasks.add(task)
@@ -145,16 +144,6 @@ class StorageMonitor:
         watch.is_collector |= peer.role == "storage"
         vote = self._find_claim(report)
         return vote and self._sign_with_time(vote[0], (vote[1], head.state.period))
-
-    def _tolerates_archive_outage(self, node_id: int, now: float) -> bool:
-        """Moved shards do not come back, but the outage is only a claim. So it excuses the node for a
-        limited time, which only as long a time without a claim renews (journal/2500).
-        """
-        max_seconds = MAX_ARCHIVE_OUTAGE_PERIODS * self._ledger.head.config.storage.lost_after_seconds
-        first_time, last_time = self._outage_times.get(node_id, (now, now))
-        first_time = now if now > last_time + max_seconds else first_time
-        self._outage_times[node_id] = first_time, now
-        return now < first_time + max_seconds
 
     async def _watch_node(self, node_id: int, watch: _Watch) -> None:
         """Probe the node once an interval, however often it is reported, until it has no fault.
@@ -174,10 +163,6 @@ class StorageMonitor:
                 lost_seconds = lost_seconds + elapsed_seconds if node.state == "lost" else 0.0
                 if is_ready:
                     watch.outage_seconds = watch.overdue_sequence = None
-                    if watch.check.claims_archive_outage and self._tolerates_archive_outage(
-                        node_id, probe_time
-                    ):
-                        watch.check.discard_reports()
                     await watch.check.check_shards(elapsed_seconds)
                     names += watch.check.list_collected_blobs()
                 elif node.state != "lost":

@@ -21,6 +21,7 @@ from urllib.parse import quote_from_bytes, urlsplit
 
 from fedvault.errors import InvalidInputError, UnavailableError
 from fedvault.network.proxy import find_proxy
+from fedvault.remote.node_probes import ARCHIVE_ERROR_PREFIX
 from fedvault.services.archive_faults import ArchiveFault
 from fedvault.services.archive_settings import ArchiveSettings, Credentials
 
@@ -47,7 +48,7 @@ class ArchiveError(UnavailableError):
     """The error for a failed request. Other members can get its message, so only `detail` has the cause."""
 
     def __init__(self, fault: ArchiveFault, detail: str = "", status: int = 0) -> None:
-        super().__init__(f"the node's archive {fault.description}")
+        super().__init__(f"{ARCHIVE_ERROR_PREFIX} {fault.description}")
         self.fault, self.detail, self.status = fault, detail, status
 
 

@@ -30,12 +30,14 @@ class ArchiveOutages:
         self._has_unpolled_node = asyncio.Event()
 
     def is_move_postponed(self, entry: BlobEntry) -> bool:
-        """A blob that survives no further loss never waits, nor one with another shard to move."""
+        """A blob waits only for the nodes of one member, and never if it survives no further loss."""
         config = self._node.replica.config
         if self._is_postponed is None:
             return False
         holders = [config.nodes[entry.holders[index]] for index in find_movable_shards(config, entry)]
         if not 0 < len(holders) < entry.blob.header.code.parity_shards:
+            return False
+        if len({config.node_owners[item.node_id].name for item in holders}) > 1:
             return False
         if not all(
             item.is_temporarily_lost and self._is_postponed.get(item.node_id, True) for item in holders
@@ -58,7 +60,8 @@ class ArchiveOutages:
             status: Status = await self._node.pool.call(lost.endpoint, GetStatus(), Status, timeout=timeout)
         except FedvaultError:
             return False
-        return bool(status.gauges.get(OUTAGE_GAUGE))
+        # The end of the outage would not bring back a shard that was lost on the disk.
+        return bool(status.gauges.get(OUTAGE_GAUGE)) and not status.gauges.get("damaged_shard_count")
 
     async def _poll_node(self, lost: StorageNode) -> None:
         assert self._is_postponed is not None

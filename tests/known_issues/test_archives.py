@@ -1,0 +1,32 @@
+"""Known issues of storage nodes that have an archive."""
+
+import os
+from unittest import mock
+
+from fedvault.services.storage.archive.mover import EARLY_MOVE_USAGE
+from tests.known_issues.support import KnownIssueError, known_issue
+from tests.support.stored_shard import StoredShard
+
+DISK_BYTES, STEP_BYTES = 10**12, 10**9
+
+
+@known_issue
+def test_nodes_on_one_filesystem_keep_half_of_it_for_an_outage(tmp_path):
+    """Each node compares its own bytes with the free ones, which the others count on too."""
+    node = StoredShard(tmp_path).node
+    totals = node.database.get_totals()
+
+    def find_free_fraction(node_count):
+        """Return the free part of the filesystem when its equally full nodes start their early moves."""
+        for used_bytes in range(0, DISK_BYTES // node_count, STEP_BYTES):
+            free_bytes = DISK_BYTES - node_count * used_bytes
+            disk = mock.Mock(f_bavail=free_bytes, f_frsize=1, f_blocks=DISK_BYTES)
+            node.database.get_totals = lambda size=used_bytes: totals._replace(assigned_bytes=size)
+            with mock.patch.object(os, "statvfs", return_value=disk):
+                if node.quota.compute_usage_fraction() > EARLY_MOVE_USAGE:
+                    return free_bytes / DISK_BYTES
+        raise AssertionError(f"{node_count} nodes start no early move")
+
+    assert find_free_fraction(1) >= 0.5
+    if (fraction := find_free_fraction(4)) < 0.5:
+        raise KnownIssueError(f"only {fraction:.0%} of the filesystem is free")
