@@ -148,7 +148,7 @@ class Coordinator:
             report = self._previews.restore_report(self.view, sender, report)
         self.board.add_report(sender, report)
         if sender in self.view.machines and sender != self.view.machine:
-            self._resignations.last_rounds[sender] = report.last_resigned_round
+            self._resignations.add_report(sender, self.view.round.number, report.last_resigned_round)
         if sender in self.view.neighbors and sender != self.view.machine:
             if report.measured_count < self._standbys.get_count(sender):
                 self._outbox.observe_restart(sender)

@@ -19,6 +19,11 @@ class Resignations:
 
     last_rounds: dict[Machine, int] = field(default_factory=dict)
 
+    def add_report(self, machine: Machine, round_number: int, last_round: int) -> None:
+        """No report shortens a resignation, so a machine changes the committees at most once in a round."""
+        last_round = min(last_round, round_number + RESIGNED_ROUND_COUNT)
+        self.last_rounds[machine] = max(self.last_rounds.get(machine, 0), last_round)
+
     def list_machines(self, round_number: int) -> frozenset[Machine]:
         return frozenset(key for key, number in self.last_rounds.items() if 0 < round_number <= number)
 

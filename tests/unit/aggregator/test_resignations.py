@@ -199,3 +199,19 @@ def test_machine_resigns_if_it_computes_much_longer_than_its_neighbors(
     coordinator.add_rows(job, b"1", 10 + own_seconds)
     coordinator.poll(20)
     assert (view.machine in coordinator.view.resigned) == is_resigned
+
+
+def test_later_report_does_not_withdraw_a_resignation(current):
+    """Each change of the committees would restart the standby's reads."""
+    standby, sender = create_coordinator(current, current.committee[3]), current.committee[0]
+    for now, last_round in enumerate((1, 0, 1, 0)):
+        standby.add_report(sender, RoundReport(1, 0, (), last_resigned_round=last_round))
+        standby.poll(now / 20)
+        assert standby.view.resigned == {sender}
+
+
+def test_resignation_lasts_no_longer_than_a_correct_one():
+    resignations, machine = Resignations(), Machine("north", 0)
+    resignations.add_report(machine, 1, 10**9)
+    assert resignations.list_machines(1 + RESIGNED_ROUND_COUNT) == {machine}
+    assert not resignations.list_machines(2 + RESIGNED_ROUND_COUNT)
