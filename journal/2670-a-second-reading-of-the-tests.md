@@ -2,7 +2,7 @@
 
 ## Problem
 
-Since commit 1740f2c4, authors had changed about 100 existing test files, and many new tests had never been seen to fail. A reader who wrote none of the changes
+From commit 1740f2c4 to b183dbce, authors had changed about 100 existing test files, and many new tests had never been seen to fail. A reader who wrote none of the changes
 read each one, and then removed single rules from the source to see whether a test fails.
 
 ## Changed and deleted tests
@@ -27,6 +27,7 @@ read each one, and then removed single rules from the source to see whether a te
 | The history checker's bound for an absent trainer, and the independent masks | Hold. Both follow the specification and import nothing of the product. |
 | Six deleted known issues | Hold. Each is now an ordinary test. That of SGD after a rollback covers only the integrations, as the manual says. |
 | `test_large_shards.py` and `test_readers.py` | Stricter. One ignored a refused scrub, and the other never had the stalled round of its name, which the ledger would end. |
+| The test of a restored parent counted the trash | Stricter: it waits for each holder's own file. |
 | All others | New cases, new signatures, or the same assertions under both privacies. |
 
 ## Rules removed from the source
@@ -51,4 +52,5 @@ None hides a failure, and no test retries.
 - Each new expected failure has its row in `docs/known-issues.md`.
 - One test waits for half of an inspector's request timeout, because that timeout would otherwise satisfy it.
 - `test_large_submissions.py` takes a second without new bytes for a stalled upload. A slow machine could only make it refuse earlier. It failed for both removed rules at a load of 100 on 32 cores.
+- Three tests of outages measure their duration by counting requests or log lines, so a slow machine only lengthens it.
 - The other sleeps are in virtual time, poll a condition, or let a timer of 0 s run.
