@@ -113,7 +113,8 @@ class NearCopyCheck:
             pinned.masked_round
             or (update.origin.parent_payload and parse_plan(pinned.config.task.plan).momentum)
         )
-        self._parents: dict[RoundId, SketchEntry] = {}
+        # A recovery can reuse a round's id, so an id can have several parents. The newest is last.
+        self._parents: dict[RoundId, list[SketchEntry]] = {}
         self._same_parent_updates: set[tuple[RoundId, bytes]] = set()
         self._radius_factor: float | None = None
         self._suspects_parent = False
@@ -226,16 +227,16 @@ class NearCopyCheck:
         """Return the public changes of these rounds' parents, which momentum adds to the training."""
         from fedvault.client.submitting.sketches import subtract_sketches
 
-        directions = {}
+        directions, parents = {}, {round_id: entries[-1] for round_id, entries in self._parents.items()}
         for round_id in round_ids:
-            (task, number), parent = split_round_id(round_id), self._parents.get(round_id)
+            (task, number), parent = split_round_id(round_id), parents.get(round_id)
             numbers = (
                 split_round_id(item.round_id)[1]
-                for item in self._parents.values()
+                for item in parents.values()
                 if parent
                 and (split_round_id(item.round_id)[0], item.fingerprint) == (task, parent.fingerprint)
             )
-            if parent and (previous := self._parents.get(build_round_id(task, min(number, *numbers) - 1))):
+            if parent and (previous := parents.get(build_round_id(task, min(number, *numbers) - 1))):
                 directions[previous.fingerprint] = subtract_sketches(parent.sketch, previous.sketch)
         return list(directions.values())
 
@@ -277,7 +278,9 @@ class NearCopyCheck:
 
         if earlier[:2] in self._same_parent_updates or not self._involves_masks(earlier):
             return None
-        parent, other = await self._get_parent_sketch(), self._parents.get(earlier.round_id)
+        parent, candidates = await self._get_parent_sketch(), self._parents.get(earlier.round_id, [])
+        # The farthest candidate exempts the fewest updates as continued training.
+        other = max(candidates, key=lambda item: estimate_distance(parent, item.sketch), default=None)
         is_same_task = split_round_id(earlier.round_id)[0] == self._session.ledger.task
         parent_distance = estimate_distance(parent, other.sketch) if other else 0.0
         if (
@@ -362,9 +365,9 @@ class NearCopyCheck:
                 )
             if not skips_checks:
                 await self._add_earlier_updates(parent_log)
-                self._parents = {
-                    item.round_id: item for item in await asyncio.to_thread(parents_log.list_entries)
-                }
+                self._parents = {}
+                for item in await asyncio.to_thread(parents_log.list_entries):
+                    self._parents.setdefault(item.round_id, []).append(item)
             await self._add_entry(parent_log, entry, None if skips_checks else self._compare_changes)
             self._same_parent_updates = {item[:2] for item in parent_log.list_entries()}
             await self._add_entry(
