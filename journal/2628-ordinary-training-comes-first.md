@@ -53,3 +53,8 @@ update again, and compare the shard roots, before they ignore a replayer. A roun
 
 In a 16-bit task with tiny steps, most of a change is the parent's rounding to 16 bits. That is the same in each training, so after a rollback every update was a near copy, also once randomized.
 It is public, so the comparison now projects it out, like the momentum.
+
+## A hole in the rule for continued training
+
+A recovery can reopen a lost round's id on another parent. The home kept one parent for each id, so it took the open round's parent for the lost one's, and accepted a near copy as continued training.
+An existing test of lost certificates found that. The rule now uses the farthest parent with that id.
