@@ -9,7 +9,14 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager, suppress
 from typing import Any, TypeAlias
 
-from fedvault.errors import FedvaultError, IntegrityError, InvalidInputError, RefusedError, create_error
+from fedvault.errors import (
+    FedvaultError,
+    IntegrityError,
+    InvalidInputError,
+    RefusedError,
+    UnavailableError,
+    create_error,
+)
 from fedvault.formats.config import Config, Endpoint
 from fedvault.formats.encoding import Name, Signature, Tag
 from fedvault.formats.inspector_requests import GetInvestigatedSeeds, GetReleasedSeeds, InspectUpdate
@@ -51,11 +58,18 @@ def _get_endpoint(ledger: LedgerClient, round_config: Config, name: str) -> Endp
 
 
 async def _follow_heads(ledger: LedgerClient, has_failure: asyncio.Event) -> None:
-    """An inspector that cannot be reached may have a new address or key."""
+    """An inspector that cannot be reached may have a new address or key.
+
+    Raise RefusedError once the validators refuse the caller, since then no inspector's refusal is temporary.
+    """
     await has_failure.wait()
-    with suppress(FedvaultError):
-        while True:
-            await ledger.wait_for_head(ledger.shared.head.header.height + 1)
+    while True:
+        with suppress(FedvaultError):
+            while True:
+                await ledger.wait_for_head(ledger.shared.head.header.height + 1)
+        with suppress(UnavailableError, IntegrityError):
+            await ledger.read_barrier()
+        await asyncio.sleep(MAX_RETRY_SECONDS)
 
 
 @asynccontextmanager
@@ -176,13 +190,16 @@ async def collect_approvals(
     asked_names = [name for name in inspectors if name not in standbys]
     try:
         async with start_tasks(*(repeat_request(name, False) for name in asked_names)) as tasks:
-            tasks.append(asyncio.create_task(_follow_heads(ledger, has_failure)))
+            tasks.append(follower := asyncio.create_task(_follow_heads(ledger, has_failure)))
+            follower.add_done_callback(lambda _: is_settled.set())
             await wait_for_first(
                 is_settled.wait(), has_failure.wait(), _wait_until_late(has_approval, is_needed)
             )
             if not is_settled.is_set():
                 tasks += [asyncio.create_task(repeat_request(name, False)) for name in standbys]
                 await is_settled.wait()
+            if follower.done() and len(approvals) < required_count:
+                await follower
     finally:
         if len(approvals) < required_count:
             for task in seed_tasks:
