@@ -18,6 +18,7 @@ from pathlib import Path
 
 from benchmarks.distributed.activity import sample_activity
 from benchmarks.distributed.trainer_links import reset_periodically, select_gateways
+from fedvault.consensus.context import ValidatorSet
 from fedvault.home.directory import Home
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench import usage
@@ -28,6 +29,8 @@ from fedvault.local_cluster.bench.workers import WorkerGroup
 MAX_MEMBER_PROCESSES = 32
 # Every validator has committed model 0's block after this time.
 SETTLE_SECONDS = 5
+# The fault pattern that matches the validator which leads its own current view.
+LEADER_PATTERN = "leader"
 
 # Release 0.2's package lacks this module, which imports only the standard library.
 socket_counters = runpy.run_path(
@@ -123,11 +126,25 @@ class Host:
             if pid := self._cluster.get_pid(process.name):
                 yield from ((process.role, item) for item in usage.list_process_tree(pid))
 
+    def _is_leader(self, process):
+        """Each host asks its own validators, so during a view change there may be no leader, or two."""
+        if process.role != "validator" or not (status := control.fetch_statuses(self._cluster, [process])[0]):
+            return False
+        key = ValidatorSet(0, self._config.validator_keys, b"").get_leader(int(status.gauges["view"]))
+        return key == self._config.validator_endpoints[process.member].public_key
+
     def _signal_servers(self, pattern, signal_number):
+        """Return the names of the servers that have been signalled."""
+        names = []
         for process in self._servers:
-            if fnmatch(process.name, pattern) and (pid := self._cluster.get_pid(process.name)):
+            is_match = (
+                self._is_leader(process) if pattern == LEADER_PATTERN else fnmatch(process.name, pattern)
+            )
+            if is_match and (pid := self._cluster.get_pid(process.name)):
                 # A server leads the process group of its workers.
                 os.killpg(pid, signal_number)
+                names.append(process.name)
+        return names
 
     def _fetch_request_counts(self):
         """Return the servers' counts by "ROLE TYPE". Release 0.2 has none."""
@@ -167,10 +184,11 @@ class Host:
         initial_requests, initial_bytes = self._fetch_request_counts(), read_socket_bytes()
         start = channel.exchange_value(None)
         last_arrival = start + max(schedule.submit_seconds for schedule in schedules)
+        failed_servers = []
         faults = [
             threading.Timer(
                 last_arrival + seconds - time.time(),
-                self._signal_servers,
+                lambda *arguments: failed_servers.extend(self._signal_servers(*arguments)),
                 (pattern, signal.Signals[f"SIG{name}"]),
             )
             for number, name, seconds, pattern in self._options.faults
@@ -205,6 +223,7 @@ class Host:
         report = {"roles": roles, "cpu_use": busy_ticks / max(1, total_ticks), **self._read_log_events(start)}
         report |= {
             "activity": activity,
+            "failed_servers": failed_servers,
             "reset_counts": resets,
             "member_indexes": [item.member_index for item in chain(*self._groups)],
         }

@@ -69,6 +69,9 @@ def format_round(result):
         f"{name} {_format_values(values)}" for name, values in result["timeline"].items() if name in names
     )
     yield f"  {', '.join(events)}"
+    if result["faults"]:
+        names = [name for host in result["hosts"] for name in host["failed_servers"]]
+        yield f"  failed servers: {len(names)}" + "".join(f", {name}" for name in names[:1])
     cpu_seconds = Counter()
     for host in result["hosts"]:
         cpu_seconds.update({role: entry["cpu_seconds"] for role, entry in host["roles"].items()})

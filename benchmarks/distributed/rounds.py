@@ -184,8 +184,8 @@ def parse_rounds(context, parameter, values):
     type=(int, click.Choice(["KILL", "STOP"]), float, str),
     multiple=True,
     metavar="ROUND KILL|STOP SECONDS PATTERN",
-    help="Signal the servers that match, such as 'member-01-*', SECONDS after the round's last submission "
-    "starts. They resume or restart after the round.",
+    help="Signal the servers that match, such as 'member-01-*' or 'leader', SECONDS after the round's last "
+    "submission starts. They resume or restart after the round.",
 )
 @click.option("--gateways", is_flag=True, help="A trainer host connects only to two members of its region.")
 @click.option(

@@ -67,6 +67,16 @@ def test_separate_hosts_run_checked_rounds_with_realistic_traffic(run_rounds, tm
     assert not list(tmp_path.glob("host-*/*"))
 
 
+def test_paused_leader_resumes_before_the_next_round(run_rounds, tmp_path):
+    faults = [item for number in (2, 3) for item in ("--fault", number, "STOP", -60, "leader")]
+    hosts = run_rounds(lambda index: [*faults, 0, "0.5x2@2"])
+    assert [(host.returncode, host.stderr) for host in hosts if host.returncode] == []
+    results = list(map(json.loads, (tmp_path / "output/rounds.jsonl").read_text().splitlines()))
+    names = [[name for host in item["hosts"] for name in host["failed_servers"]] for item in results]
+    assert names[0] == [] and all(name.endswith("-validator") for name in names[1] + names[2])
+    assert names[1] or names[2]
+
+
 def test_masked_rounds_have_an_inspector_on_its_own_host(run_rounds, tmp_path):
     hosts = run_rounds(lambda index: ["--privacy", "masked", *["--role", "inspector"] * (index == 0), "0x2"])
     assert [(host.returncode, host.stderr) for host in hosts if host.returncode] == []
