@@ -2,6 +2,7 @@
 
 Run it once for each release that changes a stored format, and add the line that it prints to FIXTURE_SHA256.
 The other tests find both files by themselves. Never replace the fixture of a published release.
+It needs `minio` on the PATH.
 """
 
 import json
@@ -43,13 +44,17 @@ from tests.cluster.harness import (
     write_small_layout,
 )
 from tests.cluster.task_support import PARTICIPANT_OPTIONS, PARTICIPANTS
-from tests.support.storage import wait_for_full_redundancy
+from tests.support.archives import start_nodes
+from tests.support.interrupted_submissions import submit_until_uploaded
+from tests.support.object_stores import run_minio
+from tests.support.storage import list_shard_files, wait_for_full_redundancy
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 CHAIN_DIRECTORY = Path(__file__).parent / "chains"
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in FIXTURE_DIRECTORY.glob("*.tar.xz"))
 MEMBERS = [f"member-{index:02}" for index in range(4)]
-SLICED_TASK, ENCRYPTED_MEMBER = "sliced", MEMBERS[3]
+SLICED_TASK, ENCRYPTED_MEMBER, INTERRUPTED_MEMBER = "sliced", MEMBERS[3], MEMBERS[2]
+ARCHIVED_NODE = f"{MEMBERS[2]}-storage-0"
 # The genesis fixes the addresses. No other cluster uses this loopback address, or ports below 10000.
 HOST, BASE_PORT = "127.86.0.1", 9400
 
@@ -113,6 +118,7 @@ def _create_release_history(cluster):
     execute_proposal(cluster, "--add", create_newcomer(cluster, "auditor-1"))
     complete_key_rotation(cluster)
     cluster.run_cli("keys", "sync")
+    execute_proposal(cluster, "--investigate", 1, MEMBERS[1], "auditor-0")
     cluster.run_round()
 
 
@@ -122,17 +128,49 @@ def _create_tasks(cluster, directory):
     (sliced_path := directory / "sliced.json").write_text(json.dumps(layout | {"dtype": "float16"}))
     # The code 4+2 halves the size of the shards, which do not compress.
     execute_proposal(cluster, "--set", "data_shards", 4, "--set", "parity_shards", 2, "--accept-risks")
-    for name, path, privacy in (
-        ("finished", write_small_layout(directory), "plaintext"),
-        (SLICED_TASK, sliced_path, "masked"),
+    for name, path, settings in (
+        ("finished", write_small_layout(directory), ("--privacy", "plaintext")),
+        (SLICED_TASK, sliced_path, ("--privacy", "masked", "--set", "delta_bits", 8)),
     ):
-        options = ("--layout", path, "--privacy", privacy, "--accept-risks", *PARTICIPANT_OPTIONS)
+        options = ("--layout", path, *settings, "--accept-risks", *PARTICIPANT_OPTIONS)
         execute_proposal(cluster, "--create-task", name, *options)
         cluster.run_round(PARTICIPANTS, name)
     execute_proposal(cluster, "--finish-task", "finished")
     client = cluster.get_client(PARTICIPANTS[0], SLICED_TASK)
     parent = client.wait_for_parent(timeout=TIMEOUT)
     client.submit_update(cluster.create_update(PARTICIPANTS[0], 2, parent), parent=parent, timeout=TIMEOUT)
+
+
+def _interrupt_submission(cluster):
+    """Leave the update that `run_round` would submit in the outbox of INTERRUPTED_MEMBER."""
+    client = cluster.get_client(INTERRUPTED_MEMBER)
+    parent = client.get_model()
+    submit_until_uploaded(client, cluster.create_update(INTERRUPTED_MEMBER, parent.next_round), parent=parent)
+
+
+def _write_archive(cluster, directory):
+    """Save the data directory and the bucket that ARCHIVED_NODE has with an archive.
+
+    The cluster then gets the node's earlier data directory back, so that it runs without MinIO.
+    """
+    data_directory = cluster.get_data_directory(ARCHIVED_NODE)
+    cluster.stop(ARCHIVED_NODE)
+    earlier_directory = shutil.copytree(data_directory, directory.with_name("unarchived"))
+    directory.mkdir()
+    (minio_directory := directory.with_name("minio")).mkdir()
+    with run_minio(minio_directory) as minio:
+        bucket = minio.create_bucket()
+        start_nodes(cluster, [ARCHIVED_NODE], minio.create_settings(bucket))
+        # The latest model of each of the 3 tasks, and the sliced task's update, may stay on the disk.
+        wait_until(lambda: len(list_shard_files(cluster, ARCHIVED_NODE)) <= 4)
+        cluster.stop(ARCHIVED_NODE)
+        for key in minio.list_keys(bucket):
+            (path := directory / "objects" / key).parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(minio.read_object(bucket, key))
+        (directory / "bucket.json").write_text(json.dumps({"bucket": bucket, "endpoint": minio.endpoint}))
+    data_directory.rename(directory / "data")
+    earlier_directory.rename(data_directory)
+    cluster.start(ARCHIVED_NODE)
 
 
 def _write_exports(cluster, directory):
@@ -215,6 +253,8 @@ def write_fixture(directory, output_path):
         (directory / "passphrase").write_text("fixture passphrase")
         run_with_passphrase(cluster, "keys", "encrypt")
         _write_exports(cluster, directory / "exports")
+        _write_archive(cluster, directory / "archive")
+        _interrupt_submission(cluster)
         expected = describe_history(cluster, 3) | {"exports": verify_exports(directory)}
         (directory / "expected.json").write_text(json.dumps(expected))
         # One member's databases keep their write-ahead logs, as after a crash.
@@ -223,7 +263,7 @@ def write_fixture(directory, output_path):
         for name in ("logs", "run"):
             shutil.rmtree(cluster.directory / name)
         with tarfile.open(output_path, "x:xz") as archive:
-            for name in ("cluster", "exports", "expected.json", "passphrase"):
+            for name in ("cluster", "archive", "exports", "expected.json", "passphrase"):
                 archive.add(directory / name, name, filter=_remove_metadata)
 
 
