@@ -1,13 +1,16 @@
 """The seconds, the peak memory and the disk space of whole rounds of 4 members, for updates of several sizes.
 
 The trainers use the commands, one after another. A server's memory is the proportional set size of its
-processes together, and a command's is its peak resident size. The space is the growth of the used bytes of
-the file systems, so it includes other programs' files.
+processes together, and a command's is its peak resident size. The total is the proportional set size of all
+servers, their fronts and the running command, without the page cache. The space is that of the run's files,
+including the open ones that have no name.
 """
 
 import argparse
+import os
 import re
 import shutil
+import stat
 import subprocess
 import sys
 import tempfile
@@ -20,12 +23,14 @@ from benchmarks.resumption import read_peak_megabytes, write_update
 from fedvault.home.directory import INITIAL_MODEL_FILE_NAME
 from fedvault.local_cluster import control
 from fedvault.local_cluster.bench.observers import poll_in_background
-from fedvault.local_cluster.bench.usage import list_process_tree, read_cpu_seconds
+from fedvault.local_cluster.bench.usage import list_front_pids, list_process_tree, read_cpu_seconds
 from tests.cluster.harness import run_cluster, write_small_layout
 from tests.support.faulty_servers import spawn_faulty
 from tests.support.worker_counts import set_worker_count
 
 TIMEOUT = 3600
+# A sample reads every process's page tables and descriptors, on the cluster's cores.
+SAMPLE_PAUSE_SECONDS = 0.2
 ROLES = ("aggregator", "storage", "inspector", "validator")
 
 
@@ -39,9 +44,22 @@ def sum_cpu_seconds(pids):
     return sum(read_cpu_seconds(item) for pid in pids for item in list_process_tree(pid))
 
 
+def read_file_sizes(directories, pids):
+    """Return the allocated bytes, by device and inode, of the files in `directories` or open in `pids`."""
+    sizes = {}
+    for directory in (*directories, *(f"/proc/{pid}/fd" for pid in pids)):
+        for parent, _, names in os.walk(directory):
+            for name in names:
+                with suppress(OSError):
+                    status = os.stat(os.path.join(parent, name))
+                    if stat.S_ISREG(status.st_mode) and (directory in directories or not status.st_nlink):
+                        sizes[status.st_dev, status.st_ino] = status.st_blocks * 512
+    return sizes
+
+
 @contextmanager
-def report_usage(cluster, label, initial_bytes):
-    """Yield the peak megabytes by role or command. `initial_bytes` has the used space by directory."""
+def report_usage(cluster, label, directories):
+    """Yield the peak megabytes by role or command. `directories` have all files of the run."""
 
     def list_pids(role):
         return filter(None, map(cluster.get_pid, cluster.list_names(role)))
@@ -49,12 +67,26 @@ def report_usage(cluster, label, initial_bytes):
     start_time, peaks, peak_bytes = time.monotonic(), Counter(), Counter()
     start_seconds = {role: sum_cpu_seconds(list_pids(role)) for role in ROLES}
 
+    processes, devices = cluster.read_processes(), {path.stat().st_dev: path.parent for path in directories}
+
     def read_sample():
-        for role in ROLES:
-            for pid in list_pids(role):
-                peaks[role] = max(peaks[role], sum(map(read_megabytes, list_process_tree(pid))))
-        for path, byte_count in initial_bytes.items():
-            peak_bytes[path] = max(peak_bytes[path], shutil.disk_usage(path).used - byte_count)
+        server_pids = {item: pid for item in processes if (pid := cluster.get_pid(item.name))}
+        # The children of this process are the running command and the cluster's guard.
+        pids = {*list_front_pids((item.address, pid) for item, pid in server_pids.items())}
+        pids.update(list_process_tree(os.getpid())[1:])
+        trees = {item: list_process_tree(pid) for item, pid in server_pids.items()}
+        megabytes = {pid: read_megabytes(pid) for pid in pids.union(*trees.values())}
+        peaks["total"] = max(peaks["total"], sum(megabytes.values()))
+        for process, tree in trees.items():
+            peaks[process.role] = max(peaks[process.role], sum(map(megabytes.get, tree)))
+            if process.role == "aggregator":
+                sizes = read_file_sizes([cluster.get_data_directory(process.name)], tree)
+                peak_bytes["one aggregator"] = max(peak_bytes["one aggregator"], sum(sizes.values()))
+        sizes = read_file_sizes(directories, megabytes)
+        for device, path in devices.items():
+            byte_count = sum(size for key, size in sizes.items() if key[0] == device)
+            peak_bytes[path] = max(peak_bytes[path], byte_count)
+        time.sleep(SAMPLE_PAUSE_SECONDS)
 
     with poll_in_background(read_sample):
         yield peaks
@@ -100,7 +132,7 @@ def run_round(cluster, directory, round_number, peaks):
 
 
 def measure_rounds(directory, trainer_directory, megabytes, options):
-    initial_bytes = {path.parent: shutil.disk_usage(path).used for path in (directory, trainer_directory)}
+    directories = directory, trainer_directory
     layout = write_small_layout(directory, megabytes * 10**6 // 32)
     names = [f"member-{index:02}" for index in range(4)]
     settings = {
@@ -114,18 +146,19 @@ def measure_rounds(directory, trainer_directory, megabytes, options):
         for member in cluster.members:
             home = cluster.get_home(member)
             home.symlink_to(shutil.move(home, trainer_directory / member))
-        for name in cluster.list_names("storage")[: options.local_nodes]:
+        local_aggregators = cluster.list_names("aggregator")[: options.local_aggregators]
+        for name in (*cluster.list_names("storage")[: options.local_nodes], *local_aggregators):
             path = cluster.get_data_directory(name)
             path.mkdir(0o700, exist_ok=True)
             path.symlink_to(shutil.move(path, trainer_directory / name))
         spawn_faulty(cluster, set_worker_count, cluster.list_names("aggregator"), [options.workers])
-        with report_usage(cluster, f"{label}, model 0", initial_bytes) as peaks:
+        with report_usage(cluster, f"{label}, model 0", directories) as peaks:
             control.start_processes(cluster, timeout=TIMEOUT)
             download_model(cluster, trainer_directory / "model", 0, peaks)
         for member in cluster.members:
             (cluster.get_home(member) / INITIAL_MODEL_FILE_NAME).unlink(missing_ok=True)
         for number in range(1, options.rounds + 1):
-            with report_usage(cluster, f"{label}, round {number}", initial_bytes) as peaks:
+            with report_usage(cluster, f"{label}, round {number}", directories) as peaks:
                 run_round(cluster, trainer_directory, number, peaks)
 
 
@@ -138,6 +171,7 @@ def main():
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--server-directory", help="for the servers' data; default: $TMPDIR")
     parser.add_argument("--local-nodes", type=int, default=0, help="storage nodes that stay in $TMPDIR")
+    parser.add_argument("--local-aggregators", type=int, default=0, help="aggregators that stay in $TMPDIR")
     options = parser.parse_args()
     for megabytes in options.megabytes:
         with (
