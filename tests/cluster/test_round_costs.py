@@ -79,6 +79,7 @@ UNBOUNDED_REQUESTS = {"Envelope"}
 def disable_timed_requests(role):
     """Disable this process's hedged calls to validators, its lag checks and its renewals of read barriers."""
     validators.MIN_REPLY_HEDGE_SECONDS = validators.MAX_REPLY_HEDGE_SECONDS = LONG_DELAY_SECONDS
+    validators.SILENCE_CHECK_SECONDS = LONG_DELAY_SECONDS
     validators.ROTATION_SECONDS = freshness.RENEWAL_SECONDS = freshness.MAX_BARRIER_AGE_SECONDS = (
         LONG_DELAY_SECONDS
     )

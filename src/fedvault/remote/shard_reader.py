@@ -139,7 +139,8 @@ class ShardReader:
         def is_withdrawn(source: Source) -> bool:
             """Only the final holders withdraw a source, so announcements cannot multiply the transfers."""
             is_listed = source in self.list_sources(blob_source) or source in blob_source.spare_sources
-            return not blob_source.is_uploading and not is_listed
+            # A table's read, with `size` 0, is late after TABLE_HEDGE_SECONDS.
+            return size > 0 and not blob_source.is_uploading and not is_listed
 
         async def read_source(source: Source) -> T:
             if blob_source.is_uploading:

@@ -21,6 +21,7 @@ from fedvault.ledger.access.refusals import (
     is_key_refusal,
 )
 from fedvault.network.pool import ANY_SERVER_KEY, ConnectionPool, UnexpectedServerKeyError
+from fedvault.remote.silences import SilenceDetector
 from fedvault.remote.transfers import Transfers
 from fedvault.runtime.tasks import cancel_tasks, set_timeout_cause, start_background_task
 from fedvault.transfers.scheduler import Job, Source
@@ -40,6 +41,10 @@ ROTATION_SECONDS = 1.0
 # Replies are late after three times the median reply's duration plus the minimum, or after the maximum.
 MIN_REPLY_HEDGE_SECONDS = 0.05
 MAX_REPLY_HEDGE_SECONDS = 1.5
+# A validator that has not replied after this time gets an echo, because a long poll hides its failure.
+SILENCE_CHECK_SECONDS = 0.1
+# Of one call. On a full link, every validator seems silent.
+MAX_SILENCE_HEDGES = 3
 REFUSAL_TYPES = (RefusedError, InvalidInputError)
 
 
@@ -150,6 +155,7 @@ class ValidatorPool:
         self.pool, self._organization, self._adopt_head = pool, organization, adopt_head
         self._bootstrap_addresses = bootstrap_addresses
         self._requests = Transfers(pool, read_clock=_read_loop_time)
+        self._silences = SilenceDetector(pool, lambda: self.endpoints)
         self._owners: dict[Endpoint, str] = {}
         self._last_ask_times: dict[Endpoint, float] = {}
         # A command that ends within ROTATION_SECONDS needs no second connection.
@@ -201,6 +207,17 @@ class ValidatorPool:
         endpoints = self.endpoints if endpoints is None else map(self.get_current_endpoint, endpoints)
         return any(map(self.pool.is_receiving_message, endpoints))
 
+    def _select_first_endpoint(self) -> Endpoint | None:
+        """Return the first endpoint that is not down. If it is silent, prefer the next one with a connection.
+
+        An endpoint without a connection gets no echo, so it could delay every call.
+        """
+        silent, pool = self._silences.silent, self.pool
+        endpoints = (item for item in self.endpoints if not pool.is_down(item))
+        if (first := next(endpoints, None)) not in silent:
+            return first
+        return next((item for item in endpoints if item not in silent and pool.get_round_trip(item)), first)
+
     async def ask_any(
         self,
         attempt: Callable[[Endpoint, int], Awaitable[T | None]],
@@ -213,15 +230,32 @@ class ValidatorPool:
         `hedge_seconds`, the validator that any call has asked longest ago is added. Only the first attempts
         are long polls, so that a long wait does not occupy every validator. The first validator is usually
         the nearest, so its long poll is repeated. While a reply arrives, `compute_reply_limit` applies.
+
+        A silent validator is asked last, and one that becomes silent is replaced without `hedge_seconds`.
         """
         refusals = _Refusals(self._owners, lambda: self._current)
         ask_times: dict[Endpoint, float] = {}
         long_polls, start_time = set[Endpoint](), _read_loop_time()
-        first = next((endpoint for endpoint in self.endpoints if not self.pool.is_down(endpoint)), None)
+        first, silences, replaced = self._select_first_endpoint(), self._silences, set[Endpoint]()
 
-        def get_rank(endpoint: Endpoint) -> tuple[float, bool, float]:
+        def get_rank(endpoint: Endpoint) -> tuple[float, bool, bool, float]:
             last_time = self._last_ask_times.get(endpoint, -math.inf)
-            return ask_times.get(endpoint, -math.inf), endpoint != first, last_time
+            return (
+                ask_times.get(endpoint, -math.inf),
+                endpoint != first,
+                endpoint in silences.silent,
+                last_time,
+            )
+
+        def replace_silent_validators() -> None:
+            nonlocal first
+            if first in silences.silent:
+                first = self._select_first_endpoint()
+            for source in job.running:
+                if source.peer in silences.silent and len(replaced) < MAX_SILENCE_HEDGES:
+                    replaced.add(source.peer)
+                    long_polls.discard(source.peer)
+                    self._requests.request_poll()
 
         def list_sources(job: Job) -> list[Source]:
             """Return the next idle validator, also if it has been tried."""
@@ -241,12 +275,16 @@ class ValidatorPool:
             interval = min((now - start_time) * SHORT_POLL_WAIT_FRACTION, MAX_SHORT_POLL_SECONDS)
             job.hedge_seconds = max(hedge_seconds, interval)
             wait_ms = LONG_POLL_MS if endpoint in long_polls else int(job.hedge_seconds * 1000)
+            timer = asyncio.get_running_loop().call_later(
+                SILENCE_CHECK_SECONDS, silences.start_check, endpoint
+            )
             try:
                 while (result := await attempt(endpoint, wait_ms)) is None and endpoint == first:
                     if _read_loop_time() < now + LONG_POLL_MS / 2000:
                         break
                     now = _read_loop_time()
             finally:
+                timer.cancel()
                 long_polls.discard(endpoint)
             if result is None:
                 raise UnavailableError(f"{endpoint.address} has no answer yet")
@@ -262,8 +300,15 @@ class ValidatorPool:
             peers = (source.peer for source in job.running)
             return RETRY_SECONDS if is_at_limit and self.is_receiving_reply(peers) else 0.0
 
-        job = Job(1, 0, list_sources, hedge_seconds, admit=admit_attempt)
-        return (await self._requests.run_job(job, ask_validator, record_failure))[0]
+        def is_withdrawn(source: Source) -> bool:
+            return source.peer in replaced and source.peer in silences.silent
+
+        job = Job(1, 0, list_sources, hedge_seconds, is_withdrawn=is_withdrawn, admit=admit_attempt)
+        silences.listeners.add(replace_silent_validators)
+        try:
+            return (await self._requests.run_job(job, ask_validator, record_failure))[0]
+        finally:
+            silences.listeners.remove(replace_silent_validators)
 
     def get_current_endpoint(self, endpoint: Endpoint) -> Endpoint:
         return self._current.get(self._owners.get(endpoint, ""), endpoint)

@@ -428,10 +428,15 @@ class Scheduler:
     def _list_deadlines(self) -> list[tuple[float, Job, Transfer]]:
         """Return when each transfer without a size becomes late."""
         return [
-            (transfer.start_time + job.hedge_seconds + job.wait_seconds, job, transfer)
+            (
+                transfer.start_time
+                + (0 if job.is_withdrawn(source) else job.hedge_seconds + job.wait_seconds),
+                job,
+                transfer,
+            )
             for job in self._jobs
             if not job.byte_count
-            for transfer in job.running.values()
+            for source, transfer in job.running.items()
             if not transfer.is_late
         ]
 
