@@ -76,14 +76,14 @@ class MaskedRounds:
         return Decision(norms, over_bound, growth, rules.limit_norms(norms, input_factors))
 
     def _iterate_baselines(self, round_number):
-        """Yield each earlier baseline, the latest first, with the weights of the round that followed it."""
+        """Yield each earlier baseline, the latest first, with the number of the round that followed it."""
         for number in range(round_number - 1, 0, -1):
             if (restored := self.reference.restored_rounds.get(number)) is not None:
                 if restored in self.decisions:
-                    yield self.decisions[restored], self.weights[number + 1]
+                    yield self.decisions[restored], number + 1
                 return
             if (decision := self.decisions.get(number)) and len(decision.norms) >= self.min_updates:
-                yield decision, self.weights[number + 1]
+                yield decision, number + 1
 
     def compute_bounds(self, number, element_count):
         baseline = next(
@@ -100,10 +100,12 @@ class MaskedRounds:
         return min(0.5, ordinary_norm / norm) if norm else 0.5
 
     def compute_last_clip_factor(self, number, member):
-        for decision, weights in self._iterate_baselines(number):
-            if member not in weights:
+        """A round without `member` drops its factor, even if the round before it gave no baseline."""
+        for decision, first_round in self._iterate_baselines(number):
+            if any(member not in self.weights[later] for later in range(first_round, number)):
                 break
             if norm := decision.baseline_norms.get(member):
+                weights = self.weights[first_round]
                 return min(rules.compute_median_bound(member, decision.baseline_norms, weights) / norm, 1.0)
         return 1.0
 

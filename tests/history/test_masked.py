@@ -3,6 +3,7 @@
 import copy
 
 import numpy as np
+import pytest
 
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import run_cluster
@@ -10,11 +11,13 @@ from tests.history import payloads
 from tests.history.acknowledgements import record_acknowledgements, verify_acknowledgements
 from tests.history.assertions import assert_promises_hold
 from tests.history.editable_history import History
+from tests.history.masked import Decision, MaskedRounds
 from tests.history.power_loss import mount_volumes
 from tests.history.promises import check_history
 from tests.history.readback import read_back, scan_disks
 from tests.history.recorder import Recorder
 from tests.history.records import HistoryWriter
+from tests.history.reference import Reference
 from tests.history.run import Scenario, run_scenario, write_layout
 from tests.support.faulty_servers import spawn_faulty
 from tests.support.loop_volumes import use_private_mounts
@@ -126,6 +129,18 @@ def test_each_corruption_of_a_masked_history_fails_its_check(create_cluster, tmp
         corrupt(history)
         violations = check_history(history.events, history.payloads)[check_name]
         assert any(expected in text for text in violations), corrupt.__name__
+
+
+@pytest.mark.parametrize(("absent_round", "expected"), [(None, 0.25), (2, 1.0), (3, 1.0), (4, 1.0)])
+def test_last_clip_factor_is_dropped_by_any_round_without_the_trainer(absent_round, expected):
+    """Only round 1 gives a baseline, in which the outlier's norm is 4 times its median bound."""
+    masked = MaskedRounds(Reference([], None), min_updates=3)
+    norms = {OUTLIER: 8.0, "member-01": 1.0, "member-02": 1.0, "member-03": 1.0}
+    masked.decisions = {1: Decision(norms, [], 1.0, norms)}
+    masked.weights = {number: dict.fromkeys(norms, 1) for number in range(1, 6)}
+    if absent_round:
+        del masked.weights[absent_round][OUTLIER]
+    assert masked.compute_last_clip_factor(5, OUTLIER) == expected
 
 
 @use_private_mounts
