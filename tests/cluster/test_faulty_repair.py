@@ -18,7 +18,9 @@ from tests.support.storage import (
 
 def test_copy_of_another_shard_does_not_count_as_the_missing_one(cluster):
     first, second = locate_shards(cluster, 0)[:2]
-    (source,), (target,) = list_shard_files(cluster, first), list_shard_files(cluster, second)
+    # A holder can also have the spare copy of another shard, from a hedged transfer.
+    (source,) = (path for path in list_shard_files(cluster, first) if path.match("0-*-0-0.shard"))
+    (target,) = (path for path in list_shard_files(cluster, second) if path.match("0-*-1-0.shard"))
     expected = target.read_bytes()
     cluster.kill(second)
     target.unlink()
