@@ -1,12 +1,13 @@
 """No shard is lost when a move is interrupted or a bucket fails, and `doctor` names the fault."""
 
 import shutil
+import subprocess
 from contextlib import ExitStack, contextmanager
 
 import pytest
 
 from fedvault.local_cluster.archives import create_archive_environment
-from tests.cluster.harness import run_cluster, wait_until
+from tests.cluster.harness import run_cluster, wait_until, write_small_layout
 from tests.support.archives import (
     DAMAGE_MESSAGE,
     MOVE_STEPS,
@@ -21,7 +22,7 @@ from tests.support.archives import (
     wait_until_archived,
 )
 from tests.support.faulty_servers import spawn_faulty
-from tests.support.loop_volumes import LoopVolume, use_private_mounts
+from tests.support.loop_volumes import LoopVolume, mount_tmpfs, use_private_mounts
 from tests.support.object_stores import (
     ACCESS_KEY,
     SECRET_KEY,
@@ -139,7 +140,7 @@ def run_round_with_node(cluster):
         (kill_server, "unreachable", "is unreachable"),
         (fill_bucket, "full", "is full"),
         (revoke_credentials, "refusing", "refuses the credentials"),
-        (quote_credentials, "failing", "rejects requests, perhaps because its server's disk is full"),
+        (quote_credentials, "failing", "rejects requests"),
         (alter_bytes, "altering", "returns other bytes"),
     ],
 )
@@ -230,6 +231,28 @@ def test_deleted_bucket_is_named_and_filled_again_once_it_exists(create_cluster,
     wait_until(lambda: minio.list_keys(bucket) == keys)
 
 
+@use_private_mounts
+def test_full_disk_of_the_server_is_named_and_loses_no_shard(tmp_path):
+    """The small probe still fits, and a shard's upload does not get MinIO's code for a full disk."""
+    with ExitStack() as stack:
+        disk = stack.enter_context(mount_tmpfs(tmp_path / "minio" / "data", 2**26))
+        minio = stack.enter_context(run_minio(disk.parent))
+        layout, bucket = write_small_layout(tmp_path, 40_000), minio.create_bucket()
+        cluster = stack.enter_context(run_cluster(tmp_path / "cluster", layout=layout, storage=STORAGE))
+        files = run_round_with_node(cluster)
+        free_bytes = min(path.stat().st_size for path in files) * 3 // 4
+        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - free_bytes))
+        start_nodes(cluster, [NODE], minio.create_settings(bucket))
+        wait_until(lambda: "status 400, IncompleteBody" in cluster.read_log(NODE))
+        wait_until(lambda: list_faults(cluster, NODE) - {"slow"} == {"full"})
+        assert "is full" in find_archive_problem(cluster, NODE)
+        assert all(path.exists() for path in files) and not minio.list_keys(bucket)
+        (disk / "filler").unlink()
+        wait_until_archived(cluster, NODE)
+        wait_until(lambda: list_faults(cluster, NODE) <= {"slow"})
+        assert cluster.run_cli("audit", "replay", "--round", 1)["matches"]
+
+
 def test_long_outage_loses_no_node_and_moves_no_shard_of_an_unreadable_blob(create_cluster, minio):
     cluster, bucket = create_cluster(storage={"lost_after_seconds": 8}, start=False), minio.create_bucket()
     names = cluster.list_names("storage")
@@ -297,6 +320,8 @@ def interrupt_every_step(cluster, minio, crash_node):
         crash_node()
 
         copies = {key.rpartition("/")[2]: minio.read_object(bucket, key) for key in minio.list_keys(bucket)}
+        for name, data in copies.items():
+            verify_object(cluster, name, data)
         copies |= {path.name: path.read_bytes() for path in list_shard_files(cluster, NODE)}
         trash = {path.name for path in list_shard_files(cluster, NODE, "trash")}
         for name in names - trash:
@@ -313,6 +338,36 @@ def interrupt_every_step(cluster, minio, crash_node):
 def test_kill_at_every_step_of_a_move_loses_no_shard(cluster, minio):
     interrupt_every_step(cluster, minio, lambda: cluster.kill(NODE))
     assert DAMAGE_MESSAGE not in cluster.read_log(NODE)
+
+
+@pytest.mark.parametrize("syncs_directories", [False, True])
+@use_private_mounts
+def test_power_loss_of_the_server_loses_no_shard(tmp_path, syncs_directories):
+    """MinIO replies before an object's name is durable, and the read-back comes from its page cache."""
+    with ExitStack() as stack:
+        volume = stack.enter_context(LoopVolume(tmp_path / "minio.img"))
+        if syncs_directories:
+            subprocess.run(["chattr", "+D", volume.directory], check=True)
+        minio = stack.enter_context(run_minio(volume.directory))
+        cluster = stack.enter_context(run_cluster(tmp_path / "cluster", storage={"lost_after_seconds": 100}))
+        bucket = minio.create_bucket()
+
+        def read_objects():
+            return {key: minio.read_object(bucket, key) for key in minio.list_keys(bucket)}
+
+        volume.sync_files()
+        start_nodes(cluster, [NODE], minio.create_settings(bucket))
+        run_until_archived(cluster, NODE)
+        objects = read_objects()
+        volume.cut_power()
+        minio.kill()
+        volume.restore_power()
+        wait_until(lambda: "unreachable" in list_faults(cluster, NODE))
+        minio.start()
+        if syncs_directories:
+            assert read_objects() == objects
+        wait_until(lambda: minio.list_keys(bucket) == sorted(objects))
+        assert objects and read_objects() == objects
 
 
 @use_private_mounts

@@ -5,6 +5,8 @@ import signal
 import tempfile
 from pathlib import Path
 
+from botocore.awsrequest import AWSConnection
+
 from fedvault.local_cluster.archives import create_archive_environment
 from fedvault.runtime.buffers import BufferPool
 from fedvault.services.storage.archive.index import ArchiveIndex
@@ -20,6 +22,7 @@ DAMAGE_MESSAGE = "a shard is damaged"
 # By step of a move: the method, and whether the process stops after its call.
 MOVE_STEPS = {
     "before the upload": (ObjectStore, "put_object", False),
+    "during the upload": (AWSConnection, "send", True),
     "after the upload": (ObjectStore, "put_object", True),
     "after the read-back": (ObjectStore, "read_range", True),
     "before the deletion": (ShardFiles, "erase_file", False),
@@ -91,7 +94,11 @@ def stop_at_step(step):
 
     @wrap_method(owner, name)
     def stop_process(original, instance, subject, *arguments):
-        if subject in ("probe", "absent"):
+        if owner is AWSConnection:
+            if not subject.startswith(b"FVSHARD"):
+                return original(instance, subject)
+            subject = subject[: len(subject) // 2]
+        elif subject in ("probe", "absent"):
             return original(instance, subject, *arguments)
         if is_after:
             original(instance, subject, *arguments)

@@ -65,6 +65,17 @@ def use_private_mounts(test):
     return run_test
 
 
+@contextmanager
+def mount_tmpfs(directory, byte_count):
+    """Yield the new `directory`, with a file system of that size. Call `unshare_mounts` first."""
+    directory.mkdir(parents=True)
+    _run_command("mount", "--no-mtab", "-ttmpfs", "-o", f"size={byte_count}", "tmpfs", directory)
+    try:
+        yield directory
+    finally:
+        _run_command("umount", "--no-mtab", "--lazy", directory)
+
+
 class LoopVolume:
     """A file system in the new sparse file `image_path`, mounted at `directory` within the context.
 

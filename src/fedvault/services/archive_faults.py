@@ -27,7 +27,10 @@ class ArchiveFault(Enum):
         "has no such bucket",
         "Correct --archive, or create the bucket. The shards that it then lacks are rebuilt",
     )
-    FULL = "is full", "Raise the bucket's quota. New shards stay on the disk meanwhile"
+    FULL = (
+        "is full",
+        "Raise the bucket's quota, or free its server's disk. New shards stay on the disk meanwhile",
+    )
     ALTERING = (
         "returns other bytes than were stored",
         "Tell the provider. Such shards are rebuilt, and stay on the disk until the bucket keeps them",
@@ -40,11 +43,7 @@ class ArchiveFault(Enum):
         "does not delete every version of an object, which prevents erasure",
         "Use a bucket without object lock, and allow the keys to list and delete versions",
     )
-    # A MinIO server with a full disk answers with status 400 and the code IncompleteBody.
-    FAILING = (
-        "rejects requests, perhaps because its server's disk is full",
-        "Check that disk. The node's log has the provider's error code",
-    )
+    FAILING = "rejects requests", "The node's log has the provider's error code"
     DETACHED = (
         "is not the one that --archive names, so its shards are unavailable",
         f"Restart the node with the archive in the file `{LOCATION_FILE_NAME}` of its data directory, or see "

@@ -5,6 +5,7 @@ import io
 import json
 import random
 import re
+import shutil
 import subprocess
 import sys
 from contextlib import ExitStack, closing
@@ -42,6 +43,7 @@ from fedvault.shards.hashes import verify_table
 from tests.cluster.harness import run_cli
 from tests.support.encoded_blobs import encode_blob
 from tests.support.http_proxy import requires_tinyproxy, run_tinyproxy
+from tests.support.loop_volumes import mount_tmpfs, use_private_mounts
 from tests.support.object_stores import HOST, alter_shards, flip_bit, requires_minio, run_minio, run_proxy
 from tests.support.stored_shard import StoredShard
 
@@ -491,6 +493,19 @@ def store_and_delete_object(settings):
     store.put_object("a", io.BytesIO(data))
     assert store.read_range("a", 0, memoryview(copy)) == len(data) and copy == data
     store.delete_object("a")
+
+
+@requires_minio
+@use_private_mounts
+def test_full_disk_of_the_server_is_recognized_for_every_object_size(tmp_path):
+    with mount_tmpfs(tmp_path / "data", 2**26) as disk, run_minio(tmp_path) as minio:
+        store, details = ObjectStore(minio.create_settings(minio.create_bucket()), "node"), set()
+        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 2**16))
+        for size in (100_000, 1_000_000, 6_000_000, 60_000_000):
+            with pytest.raises(ArchiveError, match="is full") as caught:
+                store.put_object("a", io.BytesIO(bytes(size)))
+            details.add(caught.value.detail)
+        assert len(details) > 1
 
 
 @requires_minio

@@ -75,8 +75,11 @@ def compute_request_timeout(byte_count: int) -> float:
     return 1.5 * SOCKET_TIMEOUT_SECONDS + byte_count / MIN_BYTES_PER_SECOND
 
 
-def _classify_reply(status: int, code: str) -> ArchiveFault:
+def _classify_reply(status: int, code: str, message: str) -> ArchiveFault:
     if status == 507 or re.search("Quota|StorageFull|InsufficientCapacity", code):
+        return ArchiveFault.FULL
+    # MinIO's replies if its disk fills during an upload. This client always sends the whole body.
+    if code == "IncompleteBody" or "no space left on device" in message:
         return ArchiveFault.FULL
     if status in (401, 403) or code in _REFUSAL_CODES:
         return ArchiveFault.REFUSING
@@ -93,8 +96,9 @@ def _convert_error(error: Exception, credentials: Credentials) -> ArchiveError:
 
     if isinstance(error, exceptions.ClientError):
         status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 0)
-        code = str(error.response.get("Error", {}).get("Code"))
-        fault, secrets = _classify_reply(status, code), (credentials.access_key, credentials.secret_key)
+        code, message = (str(error.response.get("Error", {}).get(key)) for key in ("Code", "Message"))
+        fault = _classify_reply(status, code, message)
+        secrets = credentials.access_key, credentials.secret_key
         is_printable = re.fullmatch(r"[A-Za-z.]{1,64}", code) and not any(item in code for item in secrets)
         error_type = MissingObjectError if code in ("NoSuchKey", "InvalidRange") else ArchiveError
         return error_type(fault, f"status {status}{f', {code}' if is_printable else ''}", status)
