@@ -102,11 +102,14 @@ def test_100_rounds_fit_capacities_for_10_and_survive_the_loss_of_4_nodes_with_t
     cluster.wipe(*lost)
     minio.delete_bucket(lost_bucket)
     set_node_states(cluster, lost, "lost")
+    for _ in range(3):
+        assert get_storage_status(cluster).repair.pending_shard_count
+        cluster.run_round()
     wait_for_full_redundancy(cluster)
     wait_until_archived(cluster, *kept)
-    assert len(minio.list_versions(kept_bucket)) == len(versions)
+    assert len(minio.list_versions(kept_bucket)) == len(versions) + 3 * 5 * 6
     assert replay_round(cluster, 1) and read_fingerprints(cluster, [1, 50, 99]) == fingerprints
-    assert cluster.run_round().round_number == 101
+    assert cluster.run_round().round_number == 104
 
 
 def test_shard_stays_until_its_age_or_until_the_disk_is_half_full(create_cluster, minio):

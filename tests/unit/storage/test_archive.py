@@ -390,6 +390,29 @@ def test_repair_waits_for_the_moves_once_the_disk_fills(tmp_path, proxy, monkeyp
 
 
 @requires_minio
+def test_shards_that_pass_through_the_disk_take_only_the_repair_reserve(tmp_path, proxy, monkeypatch):
+    stored = ArchivedShard(tmp_path, proxy)
+    node, key, capacity_bytes = stored.node, stored.add_shard(1, 10)[0].key, 10**8
+    storage = structs.replace(node.replica.config.storage, node_capacity_bytes=capacity_bytes)
+    monkeypatch.setattr(node.replica, "config", structs.replace(node.replica.config, storage=storage))
+    monkeypatch.setattr(quota, "BACKLOG_WAIT_SECONDS", 0.1)
+    monkeypatch.setattr(node.quota, "compute_usage_fraction", lambda: 0.8)
+    room_bytes = int(node.quota.get_room_gauges()["room_bytes"])
+    reserve_bytes = node.quota.get_usage()[1] - room_bytes - 2 * node.quota.compute_max_file_bytes("model")
+
+    node.database.add_unassigned(key._replace(generation=1), reserve_bytes - 100, "sender", 0)
+    asyncio.run(node.quota.check_capacity(1, "repair"))
+    assert node.quota.has_capacity(room_bytes - 1, "update")
+    node.database.add_unassigned(key._replace(generation=2), 200, "sender", 0)
+    with pytest.raises(UnavailableError, match="must first move shards"):
+        asyncio.run(node.quota.check_capacity(1, "repair"))
+    assert node.quota.has_capacity(room_bytes - 110, "update")
+    assert not node.quota.has_capacity(room_bytes - 90, "update")
+    node.archive.is_writable = False
+    assert not node.quota.has_capacity(room_bytes - reserve_bytes, "update")
+
+
+@requires_minio
 @pytest.mark.parametrize("lists_versions", [True, False])
 def test_deletion_spares_objects_whose_names_only_start_alike(proxy, lists_versions):
     bucket = proxy.minio.create_bucket()

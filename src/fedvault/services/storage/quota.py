@@ -142,8 +142,24 @@ class DiskQuota:
             reserve += self._get_reserve_fraction() * (used_bytes + free_bytes)
         return free_bytes - reserve
 
+    def _compute_reserve_bytes(self) -> float:
+        return self._get_reserve_fraction() * sum(self.get_usage())
+
+    def _count_transit_bytes(self, archive: ShardArchive) -> int:
+        """Return the bytes that will soon leave the disk, if the archive works.
+
+        An unassigned file is either deleted, or committed and then free to move.
+        """
+        totals = archive.index.get_totals()
+        unassigned_bytes = self._replica.database.get_totals().unassigned_bytes - totals.spare_bytes
+        return unassigned_bytes + (totals.local_bytes if archive.has_backlog else 0)
+
     def has_capacity(self, size: int, purpose: Purpose) -> bool:
-        return size <= self._compute_room(*self.get_usage(), purpose)
+        """Bytes on their way to the archive count against the repair reserve first, not against updates."""
+        room_bytes, archive = self._compute_room(*self.get_usage(), purpose), self._archive
+        if size > room_bytes and purpose == "update" and archive and archive.can_move:
+            room_bytes += min(self._count_transit_bytes(archive), self._compute_reserve_bytes())
+        return size <= room_bytes
 
     def compute_usage_fraction(self) -> float:
         """Return the part of the room for updates that shards take, with the trash emptied."""
@@ -154,12 +170,12 @@ class DiskQuota:
     async def _wait_for_archive(self, archive: ShardArchive) -> None:
         """A repair of years of shards can arrive faster than they move on, which they do once committed.
 
-        If nothing can move by the deadline, repair has its usual room.
+        If nothing can move by the deadline, repair goes on until the uncommitted shards fill its reserve.
         """
         deadline = time.monotonic() + BACKLOG_WAIT_SECONDS
         while archive.can_move and self.compute_usage_fraction() > MAX_BACKLOG_USAGE:
             if time.monotonic() > deadline:
-                if archive.has_backlog:
+                if archive.has_backlog or self._count_transit_bytes(archive) >= self._compute_reserve_bytes():
                     raise UnavailableError("the node must first move shards to its archive", "no_capacity")
                 return
             archive.move_needed.set()
