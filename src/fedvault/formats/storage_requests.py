@@ -255,13 +255,14 @@ class ScanBlobs(Struct, frozen=True, tag="scan_blobs"):
     To a validator. Reply: the HealthPage of the next blobs from `first`, once it has `min_height`.
 
     A shard counts as missing if its holder is lost or in `unavailable_nodes`, or `damaged` pairs that holder
-    with the blob.
+    with the blob. It awaits no repair if that holder is in `waiting_nodes`, whose archives have an outage.
     """
 
     first: BlobName
     min_height: Unsigned
     unavailable_nodes: tuple[Unsigned, ...]
     damaged: Annotated[tuple[tuple[Unsigned, BlobName], ...], Meta(max_length=MAX_LISTED_SHARDS)]
+    waiting_nodes: tuple[Unsigned, ...] = ()
 
 
 class HealthPage(Struct, frozen=True):

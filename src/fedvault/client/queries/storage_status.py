@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from itertools import islice
 from statistics import median_high
@@ -20,7 +20,8 @@ from fedvault.formats.thresholds import compute_fault_limit
 from fedvault.ledger.storage.placement import count_by_owner
 from fedvault.ledger.tables import Table, build_key
 from fedvault.remote.ledger_client import Head
-from fedvault.remote.status_probes import list_servers, probe_servers
+from fedvault.remote.node_probes import OUTAGE_GAUGE
+from fedvault.remote.status_probes import Probe, list_servers, probe_servers
 from fedvault.runtime.tasks import gather_all, run_with_timeout, set_stage, start_tasks
 
 REPORT_TIMEOUT_SECONDS = 8.0
@@ -56,8 +57,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
 class RepairStatus(msgspec.Struct, frozen=True):
     """The progress of repair on all nodes.
 
-    Pending shards are damaged, on a lost or draining node, or beyond the caps. A node that is only down
-    causes none.
+    Pending shards are damaged, on a lost or draining node, or beyond the caps. A node that is only down,
+    or whose archive is, causes none.
 
     `blocked_shard_count` of them have no active node that may take them.
     """
@@ -114,6 +115,18 @@ def _create_scan_request(head: Head, reports: dict[int, storage.NodeReport]) -> 
         else:
             damaged += [(node_id, name) for name in reports[node_id].damaged]
     return storage.ScanBlobs(storage.BlobName(0, ""), head.header.height, tuple(unavailable), tuple(damaged))
+
+
+def _find_waiting_nodes(config: Config, probes: Iterable[Probe]) -> tuple[int, ...]:
+    """Return the nodes that report shards as missing only because of an outage of their archive."""
+    names = {
+        probe.server.name
+        for probe in probes
+        if (status := probe.status)
+        and status.gauges.get(OUTAGE_GAUGE)
+        and not status.gauges.get("damaged_shard_count")
+    }
+    return tuple(node_id for node_id, node in config.nodes.items() if node.name in names)
 
 
 async def _scan_validator(session: Session, endpoint: Endpoint, request: storage.ScanBlobs) -> Counter[str]:
@@ -205,7 +218,8 @@ async def get_storage_status(session: Session) -> StorageStatus:
     faults = {probe.server.name: probe.status.disk_fault for probe in probes if probe.status}
     reports = {node.node_id: report for node, report in zip(asked, replies, strict=True) if report}
     set_stage("counting blobs")
-    totals = await _count_blobs(session, config, _create_scan_request(head, reports))
+    request = replace(_create_scan_request(head, reports), waiting_nodes=_find_waiting_nodes(config, probes))
+    totals = await _count_blobs(session, config, request)
     nodes = [
         _create_node_status(config, node, reports, faults.get(node.name)) for node in config.nodes.values()
     ]

@@ -36,7 +36,7 @@ def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs, period: i
     active = {node.node_id for node in config.nodes.values() if node.state == "active"}
     slot_count = count_slots(config.members, config.storage.member_cap, config.storage.region_cap)
     unavailable = lost.union(request.unavailable_nodes)
-    damaged = defaultdict(set)
+    damaged, waiting = defaultdict(set), set(request.waiting_nodes)
     for node_id, name in request.damaged:
         damaged[name.round_id, name.member].add(node_id)
     start = build_key(Table.BLOB, request.first.round_id, request.first.member)
@@ -52,7 +52,7 @@ def scan_blobs(store: LedgerStore, config: Config, request: ScanBlobs, period: i
         exceeds_caps = not active.isdisjoint(pending)
         if damaged_nodes := damaged.get((header.round_id, header.member)):
             missing |= damaged_nodes.intersection(entry.holders)
-            pending |= damaged_nodes.intersection(entry.holders)
+            pending |= damaged_nodes.intersection(entry.holders) - waiting
         may_be_blocked = (
             header.code.shard_count > slot_count
             or len(entry.former_holders) >= MAX_FORCED_DEPARTURES_PER_SLOT
