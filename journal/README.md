@@ -134,7 +134,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2628 Ordinary training comes first](2628-ordinary-training-comes-first.md) | Three privacy rules that refused or degraded ordinary training are narrower. All noise is logged. | Holds |
 | [2670 A second reading of the changed tests](2670-a-second-reading-of-the-tests.md) | The benchmark's 16-bit check had become too loose, and 19 of 49 removed rules failed no test. All but one have a test now. | Holds |
 | [2500 An archive for old shards](2500-an-archive-for-old-shards.md) | A file is deleted after a verified read-back. An outage is no damage, and a half-full disk moves shards sooner. | Holds |
-| [2501 A false outage of an archive](2501-a-false-outage-of-an-archive.md) | The grace period starts with a failed challenge, and covers only earlier blobs for which the node blames its archive. | Holds |
+| [2501 A false outage of an archive](2501-a-false-outage-of-an-archive.md) | The grace period starts with a failed challenge, and covers only earlier blobs for which the node blames its archive. | Holds; 2760 ends the repairers' wait |
+| [2760 A lost node is always repaired](2760-a-lost-node-is-always-repaired.md) | A claimed outage delays no repair after its day. Shards that pass through a disk use the repair reserve. MinIO's full disk is named. | Holds |
 | [2600 Where the fixed costs go](2600-where-the-fixed-costs-go.md) | A filter in memory proves ledger keys absent. Messages and signature checks keep both CPU goals out of reach. Slow links no longer stalled a burst. | Holds |
 
 ## Ledger

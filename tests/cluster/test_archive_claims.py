@@ -5,12 +5,12 @@ from pathlib import Path
 import pytest
 
 from fedvault.errors import UnavailableError
-from fedvault.formats.requests import GetStatus, Status
 from fedvault.services.storage import server
 from fedvault.services.storage.reads import Reads
 from tests.cluster.harness import wait_until
+from tests.support.archives import compute_min_usage
 from tests.support.faulty_servers import start_faulty, wrap_method
-from tests.support.storage import call_node, get_gauge, get_storage_status, wait_for_full_redundancy
+from tests.support.storage import get_storage_status, wait_for_full_redundancy
 
 NODE = "member-00-storage-0"
 FILE_BYTES = 12_288
@@ -38,14 +38,6 @@ def get_node_state(cluster):
     return next(node.state for node in get_storage_status(cluster).nodes if node.name == NODE)
 
 
-def compute_min_usage(cluster):
-    """Return the least part of its room for updates that any other node has in use."""
-    caller, request = ("member-00", "validator"), GetStatus(checks_disk=True)
-    names = set(cluster.list_names("storage")) - {NODE}
-    gauges = [call_node(cluster, caller, request, Status, name).gauges for name in names]
-    return min(item["used_bytes"] / (item["used_bytes"] + item["room_bytes"]) for item in gauges)
-
-
 def test_claimed_outage_excuses_no_shard_that_the_node_receives_during_it(create_cluster):
     cluster = create_cluster(storage=STORAGE)
     start_faulty(cluster, claim_outage, [NODE])
@@ -58,24 +50,14 @@ def test_claimed_outage_excuses_no_shard_that_the_node_receives_during_it(create
 
 
 @pytest.mark.parametrize("is_filling", [False, True])
-def test_repair_of_a_lost_node_waits_for_its_archive_only_on_filling_disks(
-    create_cluster, tmp_path, is_filling
-):
+def test_claimed_outage_does_not_delay_the_repair_of_a_lost_node(create_cluster, tmp_path, is_filling):
     storage = {"data_shards": 2, "parity_shards": 2, "node_capacity_bytes": 100 * FILE_BYTES}
     cluster = create_cluster(storage=STORAGE | storage)
     cluster.run_round()
-    while is_filling and compute_min_usage(cluster) < 0.62:
+    while is_filling and compute_min_usage(cluster, [NODE]) < 0.62:
         cluster.run_round()
     start_faulty(cluster, claim_outage, [NODE], tmp_path / "trigger")
     (tmp_path / "trigger").touch()
     wait_until(lambda: get_node_state(cluster) == "lost")
-    if is_filling:
-        shard_count = get_gauge(cluster, NODE, "shard_count")
-        # The node asks to return at most twice a second, so this takes three times `lost_after_seconds`.
-        wait_until(lambda: cluster.read_log(NODE).count("this node stays lost") > 30, interval=0.5)
-        assert get_storage_status(cluster).repair.pending_shard_count == shard_count > 0
-        cluster.run_round()
-        # A node that is down makes no claim.
-        cluster.kill(NODE)
     wait_for_full_redundancy(cluster)
     assert get_node_state(cluster) == "lost"

@@ -12,11 +12,13 @@ from tests.support.archives import (
     DAMAGE_MESSAGE,
     MOVE_STEPS,
     assert_no_credentials,
+    compute_min_usage,
     find_archive_problem,
     is_stopped,
     list_faults,
     run_until_archived,
     start_nodes,
+    start_with_short_grace,
     stop_at_step,
     verify_object,
     wait_until_archived,
@@ -299,11 +301,27 @@ def test_outage_of_one_bucket_moves_no_shard(create_cluster, minio):
         wait_until(lambda: len(proxy.requests) > request_count)
         assert f"{NODE} failed a probe: the node's archive" in cluster.read_log("member-01-storage-0")
         assert get_gauge(cluster, NODE, "shard_count") == shard_count
-        # Repairers do not wait for a node that reports damage.
         assert not get_gauge(cluster, NODE, "damaged_shard_count")
+        status = get_storage_status(cluster)
+        assert status.missing_shard_count >= 10 and not status.repair.pending_shard_count
         assert {node.state for node in get_storage_status(cluster).nodes} == {"active"}
         proxy.clear_faults()
         wait_for_full_redundancy(cluster)
+
+
+def test_endless_outage_is_repaired_on_filling_disks(create_cluster, minio):
+    storage = {"data_shards": 2, "parity_shards": 2, "node_capacity_bytes": 100 * 12_288}
+    cluster = create_cluster(storage=storage | {"lost_after_seconds": 3}, start=False)
+    start_with_short_grace(cluster, NODE, minio.create_settings(bucket := minio.create_bucket()))
+    while compute_min_usage(cluster, [NODE]) < 0.62:
+        cluster.run_round()
+    wait_until_archived(cluster, NODE)
+    fingerprints = read_fingerprints(cluster, [1])
+    minio.delete_bucket(bucket)
+    wait_until(lambda: "missing" in list_faults(cluster, NODE))
+    assert get_storage_status(cluster).degraded_count
+    wait_for_full_redundancy(cluster)
+    assert read_fingerprints(cluster, [1]) == fingerprints
 
 
 def interrupt_every_step(cluster, minio, crash_node):

@@ -4,7 +4,11 @@ import os
 from unittest import mock
 
 from fedvault.services.storage.archive.mover import EARLY_MOVE_USAGE
+from tests.cluster.harness import wait_until
 from tests.known_issues.support import KnownIssueError, known_issue
+from tests.support.archives import list_faults, run_until_archived, start_with_short_grace
+from tests.support.object_stores import requires_minio, run_minio
+from tests.support.storage import get_gauge, wait_for_full_redundancy
 from tests.support.stored_shard import StoredShard
 
 DISK_BYTES, STEP_BYTES = 10**12, 10**9
@@ -30,3 +34,21 @@ def test_nodes_on_one_filesystem_keep_half_of_it_for_an_outage(tmp_path):
     assert find_free_fraction(1) >= 0.5
     if (fraction := find_free_fraction(4)) < 0.5:
         raise KnownIssueError(f"only {fraction:.0%} of the filesystem is free")
+
+
+@known_issue
+@requires_minio
+def test_long_outage_takes_no_room_on_other_disks_for_good(create_cluster, tmp_path):
+    cluster = create_cluster(storage={"lost_after_seconds": 3}, start=False)
+    name = cluster.list_names("storage")[0]
+    with run_minio(tmp_path) as minio:
+        start_with_short_grace(cluster, name, minio.create_settings(minio.create_bucket()))
+        run_until_archived(cluster, name)
+        shard_count = get_gauge(cluster, name, "shard_count")
+        minio.kill()
+        wait_until(lambda: "unreachable" in list_faults(cluster, name))
+        wait_for_full_redundancy(cluster)
+        minio.start()
+        wait_until(lambda: "unreachable" not in list_faults(cluster, name))
+        if moved_count := shard_count - get_gauge(cluster, name, "shard_count"):
+            raise KnownIssueError(f"{moved_count} shards stay on the other disks")

@@ -7,16 +7,18 @@ from pathlib import Path
 
 from botocore.awsrequest import AWSConnection
 
+from fedvault.formats.requests import GetStatus, Status
 from fedvault.local_cluster.archives import create_archive_environment
 from fedvault.runtime.buffers import BufferPool
 from fedvault.services.storage.archive.index import ArchiveIndex
 from fedvault.services.storage.archive.object_store import ObjectStore
 from fedvault.services.storage.shard_files import ShardFiles, ShardKey
+from fedvault.services.validator import outage_grace
 from fedvault.shards.geometry import Geometry
 from tests.cluster.harness import wait_until
-from tests.support.faulty_servers import record_fault, wrap_method
+from tests.support.faulty_servers import record_fault, spawn_faulty, wrap_method
 from tests.support.object_stores import ACCESS_KEY, SECRET_KEY
-from tests.support.storage import get_gauge, get_owner, get_shard_root, list_shard_files
+from tests.support.storage import call_node, get_gauge, get_owner, get_shard_root, list_shard_files
 
 DAMAGE_MESSAGE = "a shard is damaged"
 # By step of a move: the method, and whether the process stops after its call.
@@ -34,6 +36,18 @@ MOVE_STEPS = {
 def start_nodes(cluster, names, settings, **variables):
     cluster.kill(*names)
     cluster.start(*names, environment=create_archive_environment(settings) | variables)
+
+
+def shorten_grace_period():
+    """A behavior: the validator excuses an outage for one `lost_after_seconds`."""
+    outage_grace.MAX_ARCHIVE_OUTAGE_PERIODS = 1
+
+
+def start_with_short_grace(cluster, name, settings):
+    """Start a stopped cluster, in which only the node `name` has an archive."""
+    spawn_faulty(cluster, shorten_grace_period, cluster.list_names("validator"), [])
+    cluster.start(name, wait=False, environment=create_archive_environment(settings))
+    cluster.start()
 
 
 def wait_until_archived(cluster, *names):
@@ -77,6 +91,14 @@ def find_archive_problem(cluster, name):
     findings = cluster.run_cli("doctor", home=get_owner(name), expected_status=None)["findings"]
     problems = (item for item in findings if (item["condition"], item["subject"]) == ("archive_fault", name))
     return next((item["message"] for item in problems), None)
+
+
+def compute_min_usage(cluster, excluded_names):
+    """Return the least part of its room for updates that any other node has in use."""
+    caller, request = ("member-00", "validator"), GetStatus(checks_disk=True)
+    names = set(cluster.list_names("storage")).difference(excluded_names)
+    gauges = [call_node(cluster, caller, request, Status, name).gauges for name in names]
+    return min(item["used_bytes"] / (item["used_bytes"] + item["room_bytes"]) for item in gauges)
 
 
 def list_faults(cluster, name):

@@ -19,12 +19,11 @@ from msgspec import structs
 from fedvault.errors import FedvaultError, InvalidInputError, UnavailableError
 from fedvault.formats.blobs import MODEL_MEMBER, BlobHeader, Code, PayloadShape
 from fedvault.formats.config import LossHistory
-from fedvault.formats.requests import ReadShard, Status
+from fedvault.formats.requests import ReadShard
 from fedvault.formats.round_ids import build_round_id
 from fedvault.formats.state import BlobEntry, ModelReference
 from fedvault.ledger.storage.node_states import replace_node_state
 from fedvault.local_cluster.ports import reserve_ports
-from fedvault.remote.node_probes import OUTAGE_GAUGE
 from fedvault.services.archive_faults import ArchiveFault
 from fedvault.services.archive_settings import ArchiveSettings, Credentials
 from fedvault.services.storage import own_state, quota
@@ -36,7 +35,6 @@ from fedvault.services.storage.archive.shard_archive import open_archive
 from fedvault.services.storage.assignments import Assignment, AssignmentDatabase
 from fedvault.services.storage.own_state import OwnStateController
 from fedvault.services.storage.reads import MAX_DISK_READS_PER_ORGANIZATION
-from fedvault.services.storage.repair import archive_outages
 from fedvault.shards.file_layout import compute_file_size
 from fedvault.shards.geometry import Geometry
 from fedvault.shards.hashes import verify_table
@@ -471,44 +469,6 @@ def test_archive_is_not_reported_as_working_before_its_first_probe(tmp_path, pro
     assert archive.list_faults() == {ArchiveFault.UNCHECKED}
     asyncio.run(archive.probe_writes(0))
     assert not archive.list_faults()
-
-
-def test_moves_wait_for_a_claimed_outage_only_on_a_filling_disk(tmp_path):
-    node, status = StoredShard(tmp_path).node, Status("ready", 0, 0, 0.0, gauges={OUTAGE_GAUGE: 1})
-    config, history = node.replica.config, LossHistory("validators", 1, 0)
-    header = BlobHeader(1, "member-00", PayloadShape(0, 10, 4), Code(2, 2))
-    entry = BlobEntry(
-        0, bytes(32), encode_blob(bytes(32), header, bytes(header.length))[0], (0, 2, 4, 6), (0,) * 4
-    )
-    node.pool.call, node.quota.compute_usage_fraction = mock.AsyncMock(return_value=status), lambda: 0.7
-    outages = archive_outages.ArchiveOutages(node, mock.Mock())
-
-    def is_postponed(*histories, node_ids=(2, 4)):
-        node.replica.config = config
-        for node_id, item in zip(node_ids, histories, strict=False):
-            node.replica.config = replace_node_state(node.replica.config, node_id, "lost", item)
-        with mock.patch.object(archive_outages, "wait_at_most", side_effect=lambda wait, _: wait.close()):
-            asyncio.run(outages.poll_lost_nodes())
-        return outages.is_move_postponed(entry)
-
-    # The owner's declaration has no history, and two lost holders leave no redundancy.
-    assert is_postponed(history) and not is_postponed(None) and not is_postponed(history, history)
-    header = structs.replace(header, code=Code(1, 3))
-    entry = structs.replace(entry, blob=encode_blob(bytes(32), header, bytes(header.length))[0])
-    # Nodes 2 and 3 belong to one member, and node 4 to another.
-    entry = structs.replace(entry, holders=(0, 2, 3, 4))
-    assert is_postponed(history, history, node_ids=(2, 3))
-    assert not is_postponed(history, None, node_ids=(2, 3)) and not is_postponed(history, history)
-    node.quota.compute_usage_fraction = lambda: 0.5
-    assert not is_postponed(history)
-    node.quota.compute_usage_fraction = lambda: 0.7
-    assert is_postponed(history)
-    status.gauges["damaged_shard_count"] = 1
-    assert not is_postponed(history)
-    status.gauges["damaged_shard_count"] = 0
-    assert is_postponed(history)
-    node.pool.call.side_effect = UnavailableError("the node is down")
-    assert not is_postponed(history)
 
 
 def store_and_delete_object(settings):

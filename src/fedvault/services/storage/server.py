@@ -105,7 +105,6 @@ class StorageServer:
             self._scrubber.run_inventory,
             self._scrubber.scrub_next_shard,
             self._scrubber.run_requested_scrub,
-            self._repairer.jobs.outages.poll_lost_nodes,
             self._repairer.update_queue,
             self._repairer.run_pass,
             self._repairer.jobs.relocator.commit_batch,

@@ -12,7 +12,6 @@ from fedvault.errors import FedvaultError, UnavailableError
 from fedvault.formats.state import BlobEntry
 from fedvault.services.storage.assignments import NEVER, Assignment, Position
 from fedvault.services.storage.node import NodeContext
-from fedvault.services.storage.repair.archive_outages import ArchiveOutages
 from fedvault.services.storage.repair.node_states import NodeStateTracker
 from fedvault.services.storage.repair.rebuilder import Rebuilder, discard_drafts
 from fedvault.services.storage.repair.relocations import MAX_PENDING_RELOCATIONS, Relocator
@@ -52,7 +51,6 @@ class RepairJobs:
         self._read_clock = read_clock
         self._node, self._database = node, node.database
         self._election, self._node_states = election, node_states
-        self.outages = ArchiveOutages(node, election)
         self.rebuilder = Rebuilder(node, read_clock)
         self.relocator = Relocator(node, read_clock)
         self.restorer = Restorer(node, self.rebuilder)
@@ -110,7 +108,6 @@ class RepairJobs:
             return False
         is_responsible = self._is_repairable_in_place(assignment) or (
             self._election.is_elected(assignment.entry)
-            and not self.outages.is_move_postponed(assignment.entry)
             and not self.relocator.are_recipients_down(assignment.entry)
         )
         # Unreadable blobs are first in the queue, so attempts at them would starve the others.
@@ -130,7 +127,6 @@ class RepairJobs:
         await self._node_states.wait_for_declarations(entry)
         # A job that started as a restoration has not reserved the memory of a move, so a later job moves.
         is_elected = self._running[assignment.position] == 1 and self._election.is_elected(entry)
-        is_elected = is_elected and not self.outages.is_move_postponed(entry)
         movable = list(self.relocator.plan_moves(entry)) if is_elected else []
         in_place = [assignment.shard_index] if self._is_repairable_in_place(assignment) else []
         if in_place and node.archive:

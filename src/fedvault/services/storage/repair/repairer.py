@@ -44,7 +44,6 @@ class Repairer:
     def _handle_blocks(self) -> None:
         if self._node.replica.state.config_digest != self._planned_digest:
             self._node_states.record_changes()
-            self.jobs.outages.handle_blocks()
             self._config_changed.set()
         # A block can assign this node a damaged shard, or make it the first holder of a degraded blob.
         if self._database.list_repair_queue(None, 1):
