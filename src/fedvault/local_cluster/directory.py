@@ -15,6 +15,8 @@ from fedvault.home.directory import read_json_file, write_json_file
 
 CLUSTER_FILE_NAME = "cluster.json"
 AUDITOR_NAME = "auditor-0"
+# The `ServiceOptions.timeout_factor` of the processes that the launcher starts.
+TIMEOUT_FACTOR_VARIABLE = "FEDVAULT_LAUNCHER_TIMEOUT_FACTOR"
 
 # Linux's struct flock: type, whence, start, length and pid.
 _FLOCK = struct.Struct("hhqqi4x")

@@ -14,7 +14,7 @@ from pathlib import Path
 from fedvault.errors import FedvaultError
 from fedvault.home.directory import Home
 from fedvault.local_cluster.archives import read_archive_environment
-from fedvault.local_cluster.directory import ClusterDirectory, Process
+from fedvault.local_cluster.directory import TIMEOUT_FACTOR_VARIABLE, ClusterDirectory, Process
 from fedvault.local_cluster.emulation.namespaces import set_namespace
 from fedvault.runtime.logs import configure_logging
 from fedvault.services.lifecycle import ServiceOptions
@@ -48,6 +48,7 @@ def _run_child(cluster: ClusterDirectory, process: Process, process_count: int, 
                 process.machine_index,
                 process_count,
                 archive=read_archive_environment(),
+                timeout_factor=float(os.environ.get(TIMEOUT_FACTOR_VARIABLE, 1)),
             )
         )
     except (FedvaultError, OSError) as error:

@@ -57,6 +57,8 @@ class ServiceOptions:
     gateway_mbit: float = DEFAULT_GATEWAY_MBIT
     # Only a storage node uses it.
     archive: ArchiveSettings | None = None
+    # Only an aggregator uses it: see `AggregatorContext`.
+    timeout_factor: float = 1.0
 
     @property
     def directory_owner(self) -> DirectoryOwner:

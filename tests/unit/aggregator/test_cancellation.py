@@ -1,6 +1,7 @@
 """A key rotation or SIGTERM cancels the aggregator, possibly with the very head that ends a round."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
@@ -54,6 +55,8 @@ async def test_cancellation_is_not_lost_when_a_report_arrives_with_it(step_count
         home=SimpleNamespace(genesis=consortium.genesis),
         machine=Machine("member-00", 0),
         workers=[MagicMock()],
+        timeout_factor=1.0,
+        read_round_clock=time.monotonic,
     )
     runner = RoundRunner(context, consortium.create_ledger().head, {}, ConditionWaiters())
     task = asyncio.create_task(runner.run())

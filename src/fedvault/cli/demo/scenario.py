@@ -32,7 +32,7 @@ from fedvault.founding.settings import AggregationSettings, RoundSettings
 from fedvault.home.directory import read_genesis
 from fedvault.local_cluster import control, reference
 from fedvault.local_cluster.creation import count_ports, create_cluster, create_default_settings
-from fedvault.local_cluster.directory import ClusterDirectory
+from fedvault.local_cluster.directory import TIMEOUT_FACTOR_VARIABLE, ClusterDirectory
 from fedvault.local_cluster.model_check import check_round_model
 from fedvault.local_cluster.ports import reserve_ports
 from fedvault.local_cluster.resources import check_resources
@@ -218,7 +218,14 @@ def _start_cluster(directory: Path, options: DemoOptions, worker_count: int) -> 
     with reserve_ports(count_ports(settings)) as base_port, show_progress("Ready processes") as report:
         genesis = create_cluster(directory, settings, *load_layout(options.layout), base_port)
         check_resources(genesis, directory, options.round_count, worker_count)
-        control.start_processes(ClusterDirectory(directory), timeout=options.timeout, report_progress=report)
+        # An aggregator's timeouts assume that its member has a core of its own.
+        timeout_factor = max(1, options.member_count / count_usable_cores())
+        control.start_processes(
+            ClusterDirectory(directory),
+            timeout=options.timeout,
+            environment={TIMEOUT_FACTOR_VARIABLE: str(timeout_factor)},
+            report_progress=report,
+        )
     config, code = genesis.config, genesis.config.storage.code
     _print_line(
         f"Started {len(config.members)} validators, {len(config.nodes)} storage nodes, "

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
 from typing import TypeAlias
@@ -102,9 +101,11 @@ async def report_absences(context: AggregatorContext, wait_for_change: WaitForCh
     """Run until cancelled. Only a round that stays closed causes probes and reports."""
     await asyncio.sleep(START_DELAY_SECONDS)
     while True:
-        round_id, close_time = await _wait_for_closed_round(context, wait_for_change), time.monotonic()
+        round_id = await _wait_for_closed_round(context, wait_for_change)
+        close_time = context.read_round_clock()
         while True:
-            await asyncio.sleep(compute_probe_delay(time.monotonic() - close_time))
+            delay = compute_probe_delay(context.read_round_clock() - close_time)
+            await asyncio.sleep(delay * context.timeout_factor)
             if (head := context.ledger.head).state.round.round_id != round_id or head.state.is_finished:
                 break
             await _check_neighbors(context, head)
@@ -115,7 +116,7 @@ async def report_overdue_rounds(context: AggregatorContext, wait_for_change: Wai
     timer = OverdueTimer(context.home.genesis)
     while True:
         await _wait_for_closed_round(context, wait_for_change)
-        head, now = context.ledger.head, time.monotonic()
+        head, now = context.ledger.head, context.read_round_clock()
         timer.observe_state(head.state, now)
         if report := timer.find_due_report(head.state, head.config, now):
             await _submit_report(context, head, report)

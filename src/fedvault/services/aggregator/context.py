@@ -1,5 +1,6 @@
 """What the parts of an aggregator share. Each task has a copy, whose `ledger` selects that task."""
 
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,6 +32,13 @@ class AggregatorContext:
     machine: Machine
     data_directory: Path
     initial_models: InitialModels
+    # Multiplies the timeouts after which other machines take over. Where aggregators share cores, a takeover
+    # slows the machine that it replaces, and so causes further ones. Only the demo raises it (journal/2720).
+    timeout_factor: float = 1.0
+
+    def read_round_clock(self) -> float:
+        """Return the time for a round's timers, whose unit is `timeout_factor` seconds."""
+        return time.monotonic() / self.timeout_factor
 
     @property
     def definition(self) -> Definition:

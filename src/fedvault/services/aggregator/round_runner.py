@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-import time
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import replace
@@ -161,9 +160,9 @@ class RoundRunner:
                 logger.warning("cannot read %s: %s", describe_blob(job.statement.blob.header), error)
             self.coordinator.inputs.add_read_failure(
                 job,
-                time.monotonic(),
-                self._inputs.get_wait_seconds(job),
-                self._inputs.compute_progress_seconds(job),
+                self._context.read_round_clock(),
+                self._inputs.get_wait_seconds(job) / self._context.timeout_factor,
+                self._inputs.compute_progress_seconds(job) / self._context.timeout_factor,
             )
         else:
             self.coordinator.inputs.add_measurement(job, measurement)
@@ -236,7 +235,7 @@ class RoundRunner:
         rows = self.coordinator.view.encode_rows(
             b"".join(item.row for item in results), sum(item.square_sum for item in results)
         )
-        self.coordinator.add_rows(job, rows, time.monotonic())
+        self.coordinator.add_rows(job, rows, self._context.read_round_clock())
 
     async def run_job(self, job: jobs.Job) -> None:
         coordinator, view, ledger = self.coordinator, self.coordinator.view, self._context.ledger
@@ -289,8 +288,8 @@ class RoundRunner:
         self._is_changed.set()
 
     def _poll_coordinator(self, group: asyncio.TaskGroup) -> float:
-        """Return the time of the next poll."""
-        effects, previous = self.coordinator.poll(time.monotonic()), self._tasks
+        """Return the time of the next poll, on the round clock."""
+        effects, previous = self.coordinator.poll(self._context.read_round_clock()), self._tasks
         self._inputs.avoid_members(resigned := self.coordinator.view.resigned)
         if self._context.machine in resigned:
             self._log_once("this machine was too slow, so standbys aggregate its slices")
@@ -319,7 +318,8 @@ class RoundRunner:
                         self.workspace.start_tail()
                     else:
                         await asyncio.sleep(EARLY_POLL_SECONDS)
-                    seconds = deadline - time.monotonic() + TIMER_RESOLUTION_SECONDS
+                    delay = deadline - self._context.read_round_clock()
+                    seconds = delay * self._context.timeout_factor + TIMER_RESOLUTION_SECONDS
                     await wait_at_most(self._is_changed.wait(), seconds if seconds < math.inf else None)
         finally:
             self.workspace.close()

@@ -185,6 +185,7 @@ async def _serve(
         Machine(home.name, options.machine_index),
         options.data_directory,
         InitialModels(home, options.data_directory / "initial-models", ledger, pool),
+        options.timeout_factor,
     )
     aggregator = AggregatorService(context, identity.notify_commit)
     server = Server(

@@ -87,6 +87,7 @@ class Aggregator:
             Machine(name, 0),
             None,
             SimpleNamespace(load_model=lambda config: asyncio.sleep(0, simulation.initial_payload)),
+            simulation.scenario.timeout_factor,
         )
         self._service, self._task = TaskService(self._context), None
         if list(simulation.genesis.config.aggregators).index(name) in simulation.scenario.resigned:

@@ -45,6 +45,7 @@ class Scenario:
     arrival_seconds: tuple = (0.0, 3.0)
     # The aggregators that have resigned whenever they start.
     resigned: tuple = ()
+    timeout_factor: float = 1.0
 
 
 def generate_scenario(seed):

@@ -54,6 +54,18 @@ def test_resigned_aggregator_works_if_two_others_are_faulty(kind):
     run_scenario(Scenario(5, 1, 1, aggregators={0: kind, 1: kind}, resigned=(2,)))
 
 
+def test_timeout_factor_delays_a_takeover_and_no_round_without_one():
+    def measure_round_seconds(**options):
+        """The time is virtual."""
+        scenario = Scenario(7, 3, 1, arrival_seconds=BURST, max_delay_seconds=0.01, **options)
+        return Simulation(scenario, 0).run().close_to_end_seconds[-1]
+
+    assert measure_round_seconds(timeout_factor=20) < 2 * measure_round_seconds()
+    crashes = {"restarts": ((0, "TimedCloseRecord"), (1, "TimedCloseRecord")), "down_seconds": (100, 100)}
+    normal, delayed = (measure_round_seconds(timeout_factor=factor, **crashes) for factor in (1, 20))
+    assert 10 * normal < delayed <= 20 * normal
+
+
 @pytest.mark.parametrize("kind", TRAINER_KINDS)
 def test_two_lying_trainers_change_only_their_own_inputs(kind):
     run_scenario(Scenario(trainers={1: kind, 4: kind}))
