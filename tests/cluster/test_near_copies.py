@@ -151,6 +151,15 @@ def test_integration_with_sgd_continues_after_a_rollback(create_cluster, privacy
     assert actual @ expected / (expected @ expected) == pytest.approx(1, abs=0.1)
 
 
+def test_old_adapter_is_refused_on_a_later_parent_without_its_own_parents_sketch(create_cluster):
+    cluster = create_cluster(aggregation={"privacy": "masked"})
+    update, parent = cluster.create_update(MEMBER, 1), cluster.run_round()
+    (path,) = cluster.get_home(MEMBER).glob("training/*/sketches/parents")
+    path.unlink()
+    assert_refused(cluster.get_client(MEMBER), create_near_copy(update), parent)
+    assert len(cluster.run_round().manifest.inputs) == len(cluster.members)
+
+
 def test_steady_training_of_a_converged_model_is_saved(create_cluster):
     """Each site's change is the same in every round, and 50 times as large as their mean."""
     cluster = create_cluster(aggregation={"privacy": "masked"})

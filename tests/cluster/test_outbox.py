@@ -312,6 +312,16 @@ def test_recent_sketches_keep_the_latest_ones_in_a_bounded_file(create_cluster):
     assert [item.round_id for item in entries] == list(range(MIN_RECENT_COUNT, count))
 
 
+def test_sketches_of_parents_outlast_those_of_their_updates(create_cluster):
+    """A round whose update was refused has added only a parent."""
+    home = Home(create_cluster(start=False).get_home(MEMBER))
+    recent, parents = SketchLog(home, "recent"), SketchLog(home, "parents")
+    for number in range(2 * MIN_RECENT_COUNT + 1):
+        for log in (parents, recent) if number else (parents,):
+            log.add_entry(SketchEntry(number, bytes(32), b""), None)
+    assert set(recent.list_entries()) <= set(parents.list_entries())
+
+
 def test_sketch_has_the_values_of_release_0_3():
     sketch = compute_sketch(np.arange(200_000, dtype=np.float32) % 251)
     assert blake3(sketch).hexdigest()[:16] == "64d6680e57e56521"

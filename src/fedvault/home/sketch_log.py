@@ -22,8 +22,9 @@ from fedvault.runtime.files import create_directory, create_empty_file, sync_des
 SKETCH_BYTES = 3968
 RECORD_BYTES, _CHECKSUM_BYTES = 4096, 8
 _BODY = struct.Struct(f"88s32s{SKETCH_BYTES}s")
-# `recent` and `parents` have between this many records and twice as many.
+# A bounded file has between this many records and twice as many. `parents` outlasts the updates of `recent`.
 MIN_RECENT_COUNT = 256
+_MIN_RECORD_COUNTS = {"recent": MIN_RECENT_COUNT, "parents": 2 * MIN_RECENT_COUNT}
 
 logger = logging.getLogger(__name__)
 
@@ -47,7 +48,7 @@ class SketchLog:
     def __init__(self, home: Home, name: bytes | Literal["recent", "parents"]) -> None:
         directory = home.directory / "training" / home.genesis.consortium_id.hex()[:16] / "sketches"
         self._path = directory / (name if isinstance(name, str) else name.hex())
-        self._is_bounded = isinstance(name, str)
+        self._min_count = _MIN_RECORD_COUNTS[name] if isinstance(name, str) else 0
 
     def _create_error(self, error: Exception) -> InvalidInputError:
         return InvalidInputError(f"cannot use {self._path}, so the update was not submitted: {error}")
@@ -67,7 +68,7 @@ class SketchLog:
         """Return the new content. The kept records stay intact at their old offsets until the truncation."""
         end = len(data) - len(data) % RECORD_BYTES
         file.seek(0)
-        file.write(kept := data[end - MIN_RECENT_COUNT * RECORD_BYTES : end])
+        file.write(kept := data[end - self._min_count * RECORD_BYTES : end])
         file.flush()
         sync_descriptor(file.fileno(), self._path)
         file.truncate()
@@ -98,7 +99,7 @@ class SketchLog:
                     if compared is not None and (new := [item for item in others if item not in compared]):
                         return new
                     if all(item[:2] != entry[:2] for item in entries):
-                        if self._is_bounded and len(data) >= 2 * MIN_RECENT_COUNT * RECORD_BYTES:
+                        if self._min_count and len(data) >= 2 * self._min_count * RECORD_BYTES:
                             data = self._drop_oldest_records(file, data)
                         # The offset overwrites a record that a power loss has truncated.
                         file.seek(len(data) - len(data) % RECORD_BYTES, os.SEEK_SET)

@@ -293,8 +293,9 @@ class NearCopyCheck:
         distance, change_norm = (estimate_distance(entry.sketch, item) for item in (earlier.sketch, parent))
         is_continued = is_same_task and not self._privacy_log.has_other_privacy(earlier.fingerprint)
         # As a model converges, a site's adapters move as little as their parents (journal/2628).
-        if is_continued and not distance <= NEAR_COPY_FRACTION * parent_distance:
-            if other and distance <= NEAR_COPY_FRACTION * change_norm:
+        # Without the earlier parent, that cannot be told from an old adapter under a new parent's name.
+        if other and is_continued and not distance <= NEAR_COPY_FRACTION * parent_distance:
+            if distance <= NEAR_COPY_FRACTION * change_norm:
                 self._suspects_parent |= parent_distance <= REPEATED_PARENT_FRACTION * change_norm
             return None
         fraction = distance / change_norm if change_norm else math.inf
