@@ -1,24 +1,28 @@
 """Repeated training enters no second sum, and new training is not mistaken for it."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from unittest import mock
 
 import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
-from fedvault import Client, RefusedError
+from fedvault import Client, RefusedError, UnavailableError
 from fedvault.adapters.payload import get_dtype
 from fedvault.adapters.reader import build_payload
+from fedvault.client.submitting.signed_updates import SignedUpdate
 from fedvault.formats.encoding import encode
 from fedvault.integrations.participant import Participant
-from fedvault.integrations.updates import RepeatedUpdateError
+from fedvault.integrations.updates import RepeatedUpdateError, add_momentum
 from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import PRIVACIES, TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
 from tests.support.faulty_rounds import flatten_tensors
-from tests.support.interrupted_submissions import create_near_copy
+from tests.support.interrupted_submissions import CrashError, create_near_copy
+from tests.support.storage import delete_round_shards
 
 MEMBER = "member-00"
 
@@ -45,6 +49,118 @@ def test_near_copy_from_another_copy_of_the_home_is_refused(create_cluster, tmp_
         parent = client.wait_for_parent(timeout=TIMEOUT)
         assert_refused(client, create_near_copy(update), parent)
         client.submit_update(cluster.create_update(MEMBER, 9, parent), parent=parent, timeout=TIMEOUT)
+
+
+def take_sign_step(start, seed=0, step=1e-3):
+    generator = np.random.default_rng(seed)
+    return {
+        name: item + generator.choice(np.float32([-step, step]), item.shape) for name, item in start.items()
+    }
+
+
+@pytest.mark.parametrize("momentum", [0.0, 0.8])
+def test_restored_home_refuses_a_near_copy_of_a_dithered_update(create_cluster, tmp_path, momentum):
+    cluster = create_cluster(plan={"momentum": momentum}, aggregation={"privacy": "masked"})
+    previous, parent = cluster.get_client().get_model(), cluster.run_round()
+    home = copy_home(cluster.get_home(MEMBER), tmp_path / "home")
+    start = add_momentum(parent.tensors, previous.tensors, momentum)
+    cluster.get_client(MEMBER).submit_update(take_sign_step(start), parent=parent, timeout=TIMEOUT)
+    cluster.run_round(cluster.members[1:])
+    execute_proposal(cluster, "--rollback", 1)
+    with Client(home) as restored:
+        assert_refused(restored, create_near_copy(take_sign_step(start)), parent)
+        assert_refused(restored, take_sign_step(start, step=5e-4), parent)
+        assert (
+            restored.submit_update(take_sign_step(start, 1), parent=parent, timeout=TIMEOUT).round_number == 4
+        )
+
+
+def test_restored_home_refuses_a_near_copy_of_a_coarsely_rounded_update(create_cluster, tmp_path, caplog):
+    cluster = create_cluster(aggregation={"privacy": "masked", "initial_bound": 2**24 * 1e-3})
+    home, client = copy_home(cluster.get_home(MEMBER), tmp_path / "home"), cluster.get_client(MEMBER)
+    parent = client.get_model()
+
+    def create_update(seed):
+        draw = partial(np.random.default_rng(seed).standard_normal, dtype=np.float32)
+        return {name: values + 5e-4 * draw(values.shape) for name, values in parent.tensors.items()}
+
+    client.submit_update(create_update(1), parent=parent, timeout=TIMEOUT)
+    assert "rounds the update's change" in caplog.text
+    cluster.run_round(cluster.members[1:])
+    execute_proposal(cluster, "--rollback", 0)
+    with Client(home) as restored:
+        assert_refused(restored, create_near_copy(create_update(1)), parent)
+        assert restored.submit_update(create_update(2), parent=parent, timeout=TIMEOUT).round_number == 3
+
+
+def measure_noise(client, round_number, update):
+    return flatten_tensors(client.open_update(round_number).tensors) - flatten_tensors(update)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
+@pytest.mark.parametrize("momentum", [0.0, 0.8])
+def test_first_step_of_adam_after_a_programs_own_momentum_has_noise(
+    create_cluster, tmp_path, dtype, momentum
+):
+    """The program may also ignore the plan's momentum. A retry from another process has the same bytes."""
+    values = np.random.default_rng(0).normal(0, 0.005, (64, 128)).astype(get_dtype(dtype))
+    save_file({"weight": values}, path := tmp_path / "model-0.safetensors")
+    cluster = create_cluster(model=path, plan={"momentum": 0.8}, aggregation={"privacy": "masked"})
+    previous, parent = cluster.get_client().get_model(), cluster.run_round()
+    start = add_momentum(parent.tensors, previous.tensors, momentum)["weight"].astype(values.dtype)
+    update = {"weight": take_sign_step({"weight": start})["weight"].astype(values.dtype)}
+    client = cluster.get_client(MEMBER)
+    with pytest.raises(CrashError), mock.patch.object(SignedUpdate, "certify", side_effect=CrashError):
+        client.submit_update(update, parent=parent, timeout=TIMEOUT)
+    with Client(cluster.get_home(MEMBER)) as restarted:
+        assert restarted.submit_update(update, parent=parent, timeout=TIMEOUT).round_number == 2
+    assert 2e-4 < np.abs(measure_noise(client, 2, update)).mean() < 3e-4
+
+
+def test_noise_around_the_momentum_does_not_cancel_after_a_rollback(create_cluster):
+    """The integration has the previous model, so the client does not read it again."""
+    cluster = create_cluster(plan={"momentum": 0.8}, aggregation={"privacy": "masked"})
+    parent, noises = cluster.run_round(), []
+    with (
+        closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant,
+        mock.patch("fedvault.client.submitting.model_replays.read_earlier_model", side_effect=AssertionError),
+    ):
+        for number in (2, 4):
+            participant.join(number)
+            with mock.patch.object(participant, "join"):
+                participant.complete_round(
+                    number, update := take_sign_step(participant.start_tensors, number)
+                )
+            noises.append(measure_noise(cluster.get_client(MEMBER), number, update))
+            for _ in range(2):
+                execute_proposal(cluster, "--rollback", parent.round_number)
+    assert min(map(np.std, noises)) > 2e-4 and abs(np.corrcoef(noises)[0, 1]) < 0.1
+
+
+def test_lost_previous_model_stops_only_a_program_that_may_have_added_momentum(create_cluster):
+    cluster = create_cluster(plan={"momentum": 0.8}, aggregation={"privacy": "masked"})
+    cluster.run_round()
+    update = take_sign_step((parent := cluster.run_round()).tensors)
+    delete_round_shards(cluster, 1)
+    cluster.start(*cluster.list_names("aggregator"))
+    with pytest.raises(UnavailableError, match="cannot read model 1, which the noise"):
+        cluster.get_client(MEMBER).submit_update(update, parent=parent, timeout=TIMEOUT)
+
+    def complete_round(member):
+        """`join` finishes the update that the failed call has left in the outbox."""
+        with closing(Participant(cluster.get_home(member), timeout=TIMEOUT)) as participant:
+            model = participant.join()
+            if member != MEMBER:
+                seed = cluster.members.index(member)
+                model = participant.complete_round(3, take_sign_step(participant.start_tensors, seed))
+            return len(model.manifest.inputs)
+
+    with (
+        mock.patch("fedvault.integrations.participant.MOMENTUM_TIMEOUT_SECONDS", 2),
+        ThreadPoolExecutor(len(cluster.members)) as executor,
+    ):
+        assert set(executor.map(complete_round, cluster.members)) == {len(cluster.members)}
+    assert np.std(measure_noise(cluster.get_client(MEMBER), 3, update)) > 2e-4
 
 
 def repeat_round_with_momentum(create_cluster, privacy, training_ratio):

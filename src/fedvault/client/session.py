@@ -17,6 +17,7 @@ from fedvault.formats.definitions import Definition
 from fedvault.formats.round_ids import DEFAULT_TASK
 from fedvault.formats.signatures import SigningKey
 from fedvault.formats.sizes import round_up
+from fedvault.formats.state import ModelReference
 from fedvault.home.directory import Home
 from fedvault.home.trusted_epochs import apply_trusted_epoch
 from fedvault.ledger.storage.placement import select_nodes
@@ -121,6 +122,8 @@ class Session:
         self._connector: asyncio.Task[None] | None = None
         self._mask_preparation: asyncio.Task[None] | None = None
         self.pair_masks: PairMasks | None = None
+        # Under the plan's momentum, one model with the payload of its parent. None means no momentum.
+        self.previous_models: dict[ModelReference, memoryview | None] = {}
 
     async def open_task(self) -> None:
         await self.ledger.open_task()

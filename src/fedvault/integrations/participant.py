@@ -20,6 +20,7 @@ from fedvault.errors import FedvaultError, InvalidInputError, RefusedError, Unav
 from fedvault.formats.model_formats import get_model_format
 from fedvault.formats.plans import Plan, parse_plan
 from fedvault.formats.spec import AdapterSpec
+from fedvault.formats.state import ModelReference
 from fedvault.integrations.deadlines import Deadline, RoundTime
 from fedvault.integrations.updates import (
     RepeatedUpdateError,
@@ -27,12 +28,10 @@ from fedvault.integrations.updates import (
     add_momentum,
     check_changed,
     convert_update,
-    dither_change,
     randomize_change,
 )
 from fedvault.ledger.heads import Head
 from fedvault.ledger.training.retractions import list_ancestor_rounds
-from fedvault.masking.seeds import derive_dither_key
 from fedvault.runtime.arguments import RoundNumber, check_arguments
 
 T = TypeVar("T")
@@ -115,10 +114,13 @@ class Participant:
             # A task that is created later does not make this run's task ambiguous.
             self._client.session.is_task_named = True
             self._earlier_round = self._client.read_last_round()
-        model = self._retry(partial(self._client.wait_for_parent, min_round))
-        while not model.is_final and self._finish_earlier_update(model):
-            model = self._retry(partial(self._client.wait_for_parent, model.next_round + 1))
-        self.start_tensors, self._parent = self._compute_start_tensors(model), model
+        while True:
+            model = self._retry(partial(self._client.wait_for_parent, min_round))
+            start_tensors = self._compute_start_tensors(model)
+            if model.is_final or not self._finish_earlier_update(model):
+                break
+            min_round = model.next_round + 1
+        self.start_tensors, self._parent = start_tensors, model
         self.deadline.begin_round(model.next_round)
         return model
 
@@ -178,7 +180,6 @@ class Participant:
         update: Tensors = convert_update(tensors, self.spec)
         for untrained in (self._parent.checkpoint_tensors, self.start_tensors):
             check_changed(update, untrained)
-        update = self._dither_after_momentum(update, self._parent)
         submit = partial(self._client.submit_update, parent=self._parent, max_round=round_number)
         try:
             self._submit_update(
@@ -190,18 +191,6 @@ class Participant:
             self._submit_update(round_number, lambda timeout: submit(randomized, timeout=timeout))
         self.deadline.submission_seconds = time.monotonic() - start_time
         return self.join(round_number + 1)
-
-    def _dither_after_momentum(self, update: Tensors, parent: Model) -> Tensors:
-        """The key depends only on the parent, so the noise makes no repeated training look new."""
-        if not (
-            parent.plan.momentum
-            and self.spec.dtype == "float32"
-            and self._client.session.ledger.head.round_config.is_masked
-        ):
-            return update
-        secret = self._client.home.load_secrets("decryption")[0]
-        key = derive_dither_key(secret, b"", bytes.fromhex(parent.fingerprint))
-        return dither_change(update, self.start_tensors, self.spec, key)
 
     def _find_retraction(self, trained_round: int) -> str | None:
         parent = self._parent
@@ -241,6 +230,7 @@ class Participant:
         """The result depends only on `model` and its own parent, which no rollback to `model` abandons.
 
         So a restart, a missed round or a round without a model needs no state and no special case.
+        The session gets that parent too, so that it finds a masked update's grid without another download.
         """
         if model.is_final or not model.plan.momentum or model.manifest.parent is None:
             return model.checkpoint_tensors
@@ -251,7 +241,12 @@ class Participant:
             except FedvaultError as error:
                 # That model may be lost, or date from before the member joined.
                 _logger.warning("round %d starts without momentum: %s", model.next_round, error)
-                return model.checkpoint_tensors
+                previous = None
+        if (session := self._client.session).ledger.head.round_config.is_masked:
+            reference = ModelReference(model.round_number, bytes.fromhex(model.fingerprint))
+            session.previous_models = {reference: previous.payload if previous else None}
+        if previous is None:
+            return model.checkpoint_tensors
         return {
             **model.checkpoint_tensors,
             **add_momentum(_select_trained_tensors(model), previous.checkpoint_tensors, model.plan.momentum),

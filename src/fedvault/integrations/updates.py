@@ -1,6 +1,5 @@
 """Checks, independent of any framework, that an update was trained from its parent model."""
 
-import logging
 import secrets
 from collections.abc import Mapping
 from typing import Any
@@ -10,15 +9,11 @@ from blake3 import blake3
 
 from fedvault.adapters.exports import decode_tensors
 from fedvault.adapters.payload import Array, PayloadLayout, get_dtype
-from fedvault.adapters.payload_elements import BLOCK_ELEMENTS, PayloadElements, locate_statistics
-from fedvault.adapters.reader import build_payload, open_payload
+from fedvault.adapters.reader import build_payload
 from fedvault.errors import InvalidInputError, RefusedError
 from fedvault.formats.spec import AdapterSpec
-from fedvault.masking.dither import describe_noise, dither_update
 
 Tensors = Mapping[str, Array]
-
-_logger = logging.getLogger(__name__)
 
 
 class UnchangedUpdateError(InvalidInputError):
@@ -54,22 +49,6 @@ def add_momentum(parent: Tensors, previous: Tensors, momentum: float) -> Tensors
     return {
         name: values + np.float32(momentum) * (values - previous[name]) for name, values in parent.items()
     }
-
-
-def dither_change(update: Tensors, start: Tensors, spec: AdapterSpec, key: bytes) -> Tensors:
-    """Add the noise of `dither_update` for a grid around `start`, which a Client does not have."""
-    layout, payload = PayloadLayout(spec), build_payload(update, spec)
-    elements, start_elements = (
-        layout.get_elements(payload),
-        PayloadElements(layout, open_payload(start, spec)),
-    )
-    if (dithered := dither_update(elements, start_elements, key, locate_statistics(spec))) is elements:
-        return update
-    _logger.warning("%s", describe_noise(dithered))
-    output = layout.create_buffer()
-    for index in range(0, len(elements), BLOCK_ELEMENTS):
-        layout.get_elements(output)[index : index + BLOCK_ELEMENTS] = dithered[index : index + BLOCK_ELEMENTS]
-    return decode_tensors(spec, layout.get_tensors(output))
 
 
 def randomize_change(update: Tensors, parent: Tensors) -> Tensors:

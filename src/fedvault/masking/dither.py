@@ -4,7 +4,8 @@ A sum has more bits than a few changes on such a grid, so different weights woul
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import reduce
 
 import numpy as np
 from blake3 import blake3
@@ -114,82 +115,110 @@ def is_16_bit_training(values: NDArray[np.float32], parent: NDArray[np.float32])
 
 
 @dataclass(frozen=True, slots=True)
-class _DitheredElements:
-    """The noise of each value depends only on `key` and its index."""
+class _Grid:
+    """The structure of an update's change from `origin`. A field is 0 if the change lacks it."""
 
-    update: ElementReader
-    parent: ElementReader
-    key: bytes
-    statistics: Sequence[range]
+    origin: ElementReader
     missing_bits: int
     sign_step: float
     offset_bits: int
 
-    def __len__(self) -> int:
-        return len(self.update)
-
     def _compute_16_bit_widths(
-        self, values: NDArray[np.float32], parent: NDArray[np.float32]
+        self, values: NDArray[np.float32], origin: NDArray[np.float32]
     ) -> NDArray[np.float32]:
-        """A value to which `parent` rounds has no noise."""
+        """A value to which `origin` rounds has no noise."""
         if self.missing_bits:
             widths = _compute_units(values, self.missing_bits)
             is_exact = values.view(np.uint32) & np.uint32(2**self.missing_bits - 1) == 0
-            widths *= is_exact & (2 * np.abs(values - parent) > widths)
+            widths *= is_exact & (2 * np.abs(values - origin) > widths)
         else:
             widths = np.zeros_like(values)
         if self.offset_bits:
-            trained, is_on_grid = _restore_training(values, parent, self.offset_bits)
+            trained, is_on_grid = _restore_training(values, origin, self.offset_bits)
             units = _compute_units(trained, self.offset_bits)
-            units *= is_on_grid & (values != parent)
+            units *= is_on_grid & (values != origin)
             np.maximum(widths, units, out=widths)
         return widths
 
+    def compute_widths(
+        self, values: NDArray[np.float32], start: int, statistics: Sequence[range]
+    ) -> NDArray[np.float32]:
+        """Return the width of the noise for `values`, the update's elements from the index `start`."""
+        widths = self._compute_16_bit_widths(values, origin := self.origin[start : start + len(values)])
+        if self.sign_step:
+            magnitudes = np.abs(values - origin)
+            magnitudes *= magnitudes <= (1 + MAX_SIGN_TOLERANCE) * self.sign_step
+            for item in statistics:
+                magnitudes[max(item.start - start, 0) : max(item.stop - start, 0)] = 0
+            np.maximum(widths, magnitudes * np.float32(SIGN_NOISE_WIDTH), out=widths)
+        return widths
+
+
+@dataclass(frozen=True, slots=True)
+class _DitheredElements:
+    """The noise of each value, relative to its width, depends only on `key` and its index."""
+
+    update: ElementReader
+    key: bytes
+    statistics: Sequence[range]
+    grids: Sequence[_Grid]
+
+    def __len__(self) -> int:
+        return len(self.update)
+
     def __getitem__(self, elements: slice, /) -> NDArray[np.float32]:
-        values, parent = self.update[elements].astype(np.float32), self.parent[elements]
-        start = elements.indices(len(self))[0]
+        values, start = self.update[elements].astype(np.float32), elements.indices(len(self))[0]
         stream = blake3(key=self.key).digest(2 * len(values), seek=2 * start)
         noise = np.frombuffer(stream, "<i2") * np.float32(2.0**-16)
         with np.errstate(all="ignore"):
-            widths = self._compute_16_bit_widths(values, parent)
-            if self.sign_step:
-                magnitudes = np.abs(values - parent)
-                magnitudes *= magnitudes <= (1 + MAX_SIGN_TOLERANCE) * self.sign_step
-                for item in self.statistics:
-                    magnitudes[max(item.start - start, 0) : max(item.stop - start, 0)] = 0
-                np.maximum(widths, magnitudes * np.float32(SIGN_NOISE_WIDTH), out=widths)
-            values += np.multiply(noise, widths, noise)
+            widths = (grid.compute_widths(values, start, self.statistics) for grid in self.grids)
+            values += np.multiply(noise, reduce(np.maximum, widths), noise)
         return values
 
 
+def _infer_grid(
+    samples: NDArray[np.float32], origin: ElementReader, stride: int, statistics: Sequence[range]
+) -> _Grid:
+    origin_samples = _read_samples(origin, stride)
+    with np.errstate(all="ignore"):
+        missing_bits = _count_missing_bits(samples, origin_samples)
+        offset_bits = _count_offset_bits(samples, origin_samples)
+        changes = samples - origin_samples
+        for item in statistics:
+            changes[item.start // stride : (item.stop - 1) // stride + 1] = 0
+        sign_step = _find_sign_step(samples, changes, missing_bits or offset_bits)
+    return _Grid(origin, missing_bits, sign_step, offset_bits)
+
+
 def dither_update(
-    update: ElementReader, parent: ElementReader, key: bytes, statistics: Sequence[range] = ()
+    update: ElementReader,
+    parent: ElementReader,
+    key: bytes,
+    statistics: Sequence[range] = (),
+    start: ElementReader | None = None,
 ) -> ElementReader:
     """Return `update`, with uniform noise in each changed value if those are on a grid. `key` is secret.
 
     The noise of a 16-bit value is as wide as its rounding interval, also if the payload has it as a float32.
-    `statistics` are the indexes of running statistics, which no optimizer changes.
+    `statistics` are the indexes of running statistics, which no optimizer changes. Training has started from
+    `parent` or from `start`, which has the plan's momentum.
     """
     stride = ROW_ELEMENTS if len(update) > _BLOCK_ELEMENTS else SAMPLE_ELEMENTS
-    samples, parent_samples = _read_samples(update, stride), _read_samples(parent, stride)
-    with np.errstate(all="ignore"):
-        missing_bits = _count_missing_bits(samples, parent_samples)
-        offset_bits = _count_offset_bits(samples, parent_samples)
-        changes = samples - parent_samples
-        for item in statistics:
-            changes[item.start // stride : (item.stop - 1) // stride + 1] = 0
-        sign_step = _find_sign_step(samples, changes, missing_bits or offset_bits)
-    grid = missing_bits, sign_step, offset_bits
-    return _DitheredElements(update, parent, key, statistics, *grid) if any(grid) else update
+    grids = [_infer_grid(samples := _read_samples(update, stride), parent, stride, statistics)]
+    if start is not None:
+        # The parent's grid covers the 16-bit values, and leaves those without noise that equal its own.
+        grids.append(replace(_infer_grid(samples, start, stride, statistics), missing_bits=0))
+    grids = [grid for grid in grids if grid.missing_bits or grid.sign_step or grid.offset_bits]
+    return _DitheredElements(update, key, statistics, grids) if grids else update
 
 
 def describe_noise(elements: ElementReader) -> str | None:
     """Return the user's warning for a result of `dither_update`, or None if that has no noise."""
     if not isinstance(elements, _DitheredElements):
         return None
-    if not elements.sign_step:
+    if not (sign_step := max(grid.sign_step for grid in elements.grids)):
         return "the update's changed 16-bit values get noise of up to half a unit in the last place"
     return (
         "the update gets noise of up to half of each change, because a sum would not hide its equal steps of "
-        f"{elements.sign_step:.3g}, as in Adam's first step. Train more steps in a round to avoid that"
+        f"{sign_step:.3g}, as in Adam's first step. Train more steps in a round to avoid that"
     )

@@ -42,8 +42,9 @@ def derive_adapter_tag(secret: bytes, fingerprint: bytes) -> bytes:
     return _derive_secret(Tag.ADAPTER_TAG, secret, fingerprint)
 
 
-def derive_dither_key(secret: bytes, context: bytes, adapter_fingerprint: bytes) -> bytes:
-    return _derive_secret(Tag.DITHER, secret, (context, adapter_fingerprint))
+def derive_dither_key(secret: bytes, context: bytes) -> bytes:
+    """Equal noise would cancel in the difference of two sums. One round sums one update of the member."""
+    return _derive_secret(Tag.DITHER, secret, context)
 
 
 def derive_seeds(parameters: MaskParameters, member: str, secret: bytes, salt: bytes) -> bytes:

@@ -67,6 +67,7 @@ async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate
     """Equal arguments give equal bytes, also in another process, so a retry is never a conflict."""
     from fedvault.adapters.payload import PayloadLayout
     from fedvault.adapters.payload_elements import PayloadElements, locate_statistics
+    from fedvault.client.submitting.momentum import read_start_elements
     from fedvault.masking.dither import describe_noise, dither_update
     from fedvault.masking.seeds import derive_dither_key
     from fedvault.masking.sender import MAX_ROUNDING_ERROR, UpdateMasker
@@ -81,9 +82,10 @@ async def create_masker(session: Session, pinned: PinnedRound, update: NewUpdate
     pair_words = masks.get_ready_words() if masks and masks.context == parameters.context else None
     parent_elements = PayloadElements(session.model_layout, parent)
     statistics = locate_statistics(session.definition.spec)
-    key = derive_dither_key(secret, parameters.context, update.fingerprint)
+    key = derive_dither_key(secret, parameters.context)
+    start = await read_start_elements(session, pinned, parent_elements)
     elements = await asyncio.to_thread(
-        dither_update, PayloadElements(layout, update.payload), parent_elements, key, statistics
+        dither_update, PayloadElements(layout, update.payload), parent_elements, key, statistics, start
     )
     arguments = parameters, member, secret, elements, parent_elements, update.fingerprint
     create = partial(UpdateMasker, *arguments, pair_words=pair_words)

@@ -13,6 +13,7 @@ have requested a certificate for it that the ledger lacks.
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
+from itertools import product
 from typing import TYPE_CHECKING, TypeAlias
 
 from fedvault.client.session import Session
@@ -106,7 +107,7 @@ class NearCopyCheck:
         assert round_state.parent is not None
         self._session, self._round_state, self._update = session, round_state, update
         self._privacy_log = PrivacyLog(session.home, "masked" if pinned.masked_round else "plaintext")
-        self._context = pinned.context
+        self._pinned, self._context = pinned, pinned.context
         self._parent_sketch: bytes | None = None
         # A plaintext round does not read its parent for this record, which there only serves momentum.
         self._records_parent = bool(
@@ -118,7 +119,7 @@ class NearCopyCheck:
         self._same_parent_updates: set[tuple[RoundId, bytes]] = set()
         self._radius_factor: float | None = None
         self._suspects_parent = False
-        self._rounding_directions: list[bytes] | None = None
+        self._public_directions: list[bytes] | None = None
         self._pending_logs: set[SketchLog | PrivacyLog] = set()
 
     def _check_privacy(self, fingerprint: bytes, relation: str) -> None:
@@ -176,6 +177,11 @@ class NearCopyCheck:
     async def _read_parent_elements(self) -> "ElementReader":
         parent = await read_parent_payload(self._session, self._round_state, self._update)
         return view_compared_elements(self._session.definition.spec, parent, "float32")
+
+    async def _read_start_elements(self) -> "ElementReader | None":
+        from fedvault.client.submitting.momentum import read_start_elements
+
+        return await read_start_elements(self._session, self._pinned, await self._read_parent_elements())
 
     def _get_update_elements(self) -> "ElementReader":
         return view_compared_elements(self._session.definition.spec, self._update.payload)
@@ -240,17 +246,21 @@ class NearCopyCheck:
                 directions[previous.fingerprint] = subtract_sketches(parent.sketch, previous.sketch)
         return list(directions.values())
 
-    async def _compute_rounding_directions(self) -> list[bytes]:
-        """Return the parent's public rounding to 16 bits, which can exceed the training's own change."""
-        from fedvault.client.submitting.sketches import RoundingErrors
+    async def _compute_public_directions(self) -> list[bytes]:
+        """Return the parent's rounding to 16 bits, and a masked round's momentum. Either can dominate."""
+        from fedvault.client.submitting.sketches import RoundingErrors, subtract_sketches
 
         dtypes = await asyncio.to_thread(
             list_16_bit_dtypes, self._session.definition.spec, self._update.payload
         )
         parent = await self._read_parent_elements()
-        return [
+        directions = [
             await asyncio.to_thread(self._compute_sketch, RoundingErrors(parent, item)) for item in dtypes
         ]
+        if self._pinned.masked_round and (start := await self._read_start_elements()) is not None:
+            sketch = await asyncio.to_thread(self._compute_sketch, start)
+            directions.append(subtract_sketches(sketch, await self._get_parent_sketch()))
+        return directions
 
     async def _compare_changes(
         self, entry: SketchEntry, earlier: SketchEntry, earlier_parent: bytes | None = None
@@ -259,18 +269,55 @@ class NearCopyCheck:
         from fedvault.client.submitting.sketches import compare_changes, subtract_sketches
 
         parent = await self._get_parent_sketch()
-        if self._rounding_directions is None:
-            self._rounding_directions = await self._compute_rounding_directions()
+        if self._public_directions is None:
+            self._public_directions = await self._compute_public_directions()
         distance, sine = compare_changes(
             subtract_sketches(entry.sketch, parent),
             subtract_sketches(earlier.sketch, earlier_parent or parent),
-            [*self._list_momentum_directions(entry.round_id, earlier.round_id), *self._rounding_directions],
+            [*self._list_momentum_directions(entry.round_id, earlier.round_id), *self._public_directions],
         )
         if await self._is_within_radius(distance):
             return NearCopyError
         return (
             ScaledCopyError if self._involves_masks(earlier) and await self._is_within_radius(sine) else None
         )
+
+    async def _list_stored_sketches(self, earlier: SketchEntry) -> list[bytes]:
+        """If `earlier` was unmasked from the store, return sketches of the update as it would be stored.
+
+        They have that round's noise, from each of the home's secrets, and this round's rounding: only the
+        errors of equal steps cancel in the difference of two sums.
+        """
+        requests = self._privacy_log.list_requests(earlier.fingerprint)
+        if not (contexts := {item.context for item in requests if item.fingerprint == earlier.fingerprint}):
+            return []
+        from fedvault.adapters.payload_elements import locate_statistics
+        from fedvault.client.submitting.sketches import RoundedElements
+        from fedvault.masking.dither import dither_update
+        from fedvault.masking.seeds import derive_dither_key
+
+        session, update = self._session, self._get_update_elements()
+        parent, start, sketches = await self._read_parent_elements(), await self._read_start_elements(), []
+        for secret, context in product(session.home.load_secrets("decryption"), contexts):
+            arguments = derive_dither_key(secret, context), locate_statistics(session.definition.spec), start
+            elements = dithered = await asyncio.to_thread(dither_update, update, parent, *arguments)
+            if self._pinned.masked_round:
+                multiplier = self._pinned.get_mask_parameters(session).compute_multiplier(
+                    session.home.name, 1
+                )
+                elements = RoundedElements(dithered, parent, multiplier)
+            sketches.append(await asyncio.to_thread(self._compute_sketch, elements))
+            if dithered is update:
+                break
+        return sketches
+
+    async def _compare_on_parent(
+        self, entry: SketchEntry, earlier: SketchEntry
+    ) -> type[NearCopyError] | None:
+        for sketch in [entry.sketch, *await self._list_stored_sketches(earlier)]:
+            if error_type := await self._compare_changes(entry._replace(sketch=sketch), earlier):
+                return error_type
+        return None
 
     async def _compare_values(self, entry: SketchEntry, earlier: SketchEntry) -> type[NearCopyError] | None:
         """For another parent. The aggregators of two plaintext rounds read both updates anyway."""
@@ -369,7 +416,7 @@ class NearCopyCheck:
                 self._parents = {}
                 for item in await asyncio.to_thread(parents_log.list_entries):
                     self._parents.setdefault(item.round_id, []).append(item)
-            await self._add_entry(parent_log, entry, None if skips_checks else self._compare_changes)
+            await self._add_entry(parent_log, entry, None if skips_checks else self._compare_on_parent)
             self._same_parent_updates = {item[:2] for item in parent_log.list_entries()}
             await self._add_entry(
                 SketchLog(home, "recent"), entry, None if skips_checks else self._compare_values

@@ -41,6 +41,24 @@ class RoundingErrors:
             return np.asarray(values.astype(get_dtype(self.dtype)).astype(np.float32) - values, np.float32)
 
 
+@dataclass(frozen=True, slots=True)
+class RoundedElements:
+    """`update`, with its change from `parent` rounded to multiples of `1 / multiplier`."""
+
+    update: "ElementReader"
+    parent: "ElementReader"
+    multiplier: float
+
+    def __len__(self) -> int:
+        return len(self.update)
+
+    def __getitem__(self, indexes: slice, /) -> NDArray[np.float64]:
+        parent = self.parent[indexes]
+        with np.errstate(all="ignore"):
+            words = np.rint(np.subtract(self.update[indexes], parent, dtype="f8") * self.multiplier)
+            return np.asarray(parent + words / self.multiplier, np.float64)
+
+
 def compute_sketch(elements: "ElementReader", *, uses_blas: bool = False, key: bytes = b"") -> bytes:
     """BLAS is three times as fast, but OpenBLAS exits the process if it cannot allocate its buffer.
 
