@@ -131,7 +131,10 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2625 Keyed adapter fingerprints](2625-keyed-adapter-fingerprints.md) | Statements and queries have a keyed hash of a masked adapter, so the ledger confirms no guess. | Holds |
 | [2626 Recoveries with absent validators](2626-recoveries-with-absent-validators.md) | Ordinary restarts count toward the end of a masked round, so absent validators cannot keep it open. | Superseded by [2627](2627-every-validator-reports-a-recovery.md) |
 | [2627 Every validator reports a recovery](2627-every-validator-reports-a-recovery.md) | Ordinary restarts end no round. The operators order a recovery on intact validators too. | Holds |
-| [2628 Ordinary training comes first](2628-ordinary-training-comes-first.md) | Three privacy rules that refused or degraded ordinary training are narrower. All noise is logged. | Holds |
+| [2628 Ordinary training comes first](2628-ordinary-training-comes-first.md) | Three privacy rules that refused or degraded ordinary training are narrower. All noise is logged. | Revised by [2750](2750-noise-in-the-client.md) |
+| [2750 All noise is the client's](2750-noise-in-the-client.md) | The client finds a grid around the plan's momentum itself, and no two sums have the same noise. | Holds |
+| [2751 Two holes in the near-copy check](2751-two-holes-in-the-near-copy-check.md) | A restored home allows for a stored update's noise and rounding. A missing parent exempts nothing. | Holds |
+| [2752 Round 1 stays coarse](2752-round-1-stays-coarse.md) | The rounding costs part of one round's progress. Each of four remedies costs more elsewhere. | Holds |
 | [2670 A second reading of the changed tests](2670-a-second-reading-of-the-tests.md) | The benchmark's 16-bit check had become too loose, and 19 of 49 removed rules failed no test. All but one have a test now. | Holds |
 | [2500 An archive for old shards](2500-an-archive-for-old-shards.md) | A file is deleted after a verified read-back. An outage is no damage, and a half-full disk moves shards sooner. | Holds |
 | [2501 A false outage of an archive](2501-a-false-outage-of-an-archive.md) | The grace period starts with a failed challenge, and covers only earlier blobs for which the node blames its archive. | Holds; 2760 ends the repairers' wait |
