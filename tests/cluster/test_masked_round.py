@@ -6,11 +6,9 @@ import numpy as np
 import pytest
 
 from fedvault.adapters.payload import get_dtype
-from fedvault.adapters.reader import build_payload
 from fedvault.aggregation.partitions import plan_partitions
 from fedvault.formats.round_records import MaskedModelRecord
 from fedvault.masking.dither import dither_update
-from fedvault.shards.fingerprints import compute_fingerprint
 from tests.cluster.governance_support import complete_key_rotation, execute_proposal
 from tests.cluster.harness import TIMEOUT, write_sliced_layout
 from tests.cluster.task_support import MASKABLE_MODEL, create_task
@@ -102,8 +100,7 @@ def dither_with_secret_key(current, member):
     """Whoever could derive the key could subtract the noise."""
     update, parent = current.updates[member], current.parent
     (secret,) = current.cluster.get_client(member).home.load_secrets("decryption")
-    fingerprint = compute_fingerprint(build_payload(update, parent.spec))
-    key = derive_secret(secret, "dither", [current.parameters.context, fingerprint])
+    key = derive_secret(secret, "dither", current.parameters.context)
     return dither_update(
         *(flatten_tensors(item).astype(np.float32) for item in (update, parent.tensors)), key
     )[:]
