@@ -1,4 +1,4 @@
-"""A member that is removed while it waits for the inspectors gets a refusal, and no timeout."""
+"""A change to a member while it waits for the inspectors ends that wait without a timeout."""
 
 import asyncio
 from unittest import mock
@@ -31,3 +31,34 @@ def test_member_that_is_removed_before_its_approval_is_refused(create_cluster):
     ):
         cluster.get_client(member).submit_update(cluster.create_update(member, 1), 1, timeout=TIMEOUT)
     assert caught.value.code == "unauthorized"
+
+
+def submit_across_command(cluster, member, *command):
+    """Run `command` in the member's home between the update's first signature and its approval."""
+    collect_approvals, pending_commands = SignedUpdate.collect_approvals, [command]
+
+    def run_command(arguments):
+        cluster.run_cli(*arguments, home=member)
+        cluster.stop(*(inspectors := cluster.list_names("inspector")))
+        cluster.start(*inspectors)
+
+    async def collect_after_command(signed):
+        if pending_commands:
+            await asyncio.to_thread(run_command, pending_commands.pop())
+        return await collect_approvals(signed)
+
+    with mock.patch.object(SignedUpdate, "collect_approvals", collect_after_command):
+        return cluster.get_client(member).submit_update(cluster.create_update(member, 1), 1, timeout=TIMEOUT)
+
+
+def test_member_that_rotates_its_submit_key_before_its_approval_signs_again(create_cluster):
+    cluster = create_cluster()
+    member = cluster.members[1]
+    certificate = submit_across_command(cluster, member, "keys", "rotate", "submit")
+    assert cluster.get_client().get_update(1, member).fingerprint == certificate.fingerprint
+
+
+def test_member_that_disables_its_submit_key_before_its_approval_is_refused(create_cluster):
+    cluster = create_cluster()
+    with pytest.raises(RefusedError, match="is disabled or has been replaced"):
+        submit_across_command(cluster, cluster.members[1], "keys", "disable-submit")

@@ -24,6 +24,7 @@ from fedvault.formats.masking import Masking, SeedList
 from fedvault.formats.signatures import is_signature_valid
 from fedvault.formats.statements import MemberSignature, SignedStatement, Statement
 from fedvault.formats.thresholds import compute_majority
+from fedvault.ledger.access.authorization import check_sender
 from fedvault.ledger.inspector_endpoints import get_inspector_endpoint
 from fedvault.masking.rounds import MaskParameters
 from fedvault.masking.seeds import hash_seeds, is_release_valid, list_released_seeds
@@ -57,18 +58,21 @@ def _get_endpoint(ledger: LedgerClient, round_config: Config, name: str) -> Endp
     return get_inspector_endpoint(ledger.shared.head.config, round_config, name)
 
 
-async def _follow_heads(ledger: LedgerClient, has_failure: asyncio.Event) -> None:
+async def _follow_heads(ledger: LedgerClient, signed: SignedStatement, has_failure: asyncio.Event) -> None:
     """An inspector that cannot be reached may have a new address or key.
 
-    Raise RefusedError once the validators refuse the caller, since then no inspector's refusal is temporary.
+    Raise RefusedError once a quorum refuses the caller or the submit key of `signed`, since then no
+    inspector's refusal is temporary.
     """
     await has_failure.wait()
     while True:
         with suppress(FedvaultError):
+            head = await ledger.resolve_task()
             while True:
-                await ledger.wait_for_head(ledger.shared.head.header.height + 1)
+                check_sender(ledger.genesis, head.config, signed)
+                head = await ledger.wait_for_head(head.header.height + 1)
         with suppress(UnavailableError, IntegrityError):
-            await ledger.read_barrier()
+            check_sender(ledger.genesis, (await ledger.read_barrier()).config, signed)
         await asyncio.sleep(MAX_RETRY_SECONDS)
 
 
@@ -190,7 +194,7 @@ async def collect_approvals(
     asked_names = [name for name in inspectors if name not in standbys]
     try:
         async with start_tasks(*(repeat_request(name, False) for name in asked_names)) as tasks:
-            tasks.append(follower := asyncio.create_task(_follow_heads(ledger, has_failure)))
+            tasks.append(follower := asyncio.create_task(_follow_heads(ledger, signed, has_failure)))
             follower.add_done_callback(lambda _: is_settled.set())
             await wait_for_first(
                 is_settled.wait(), has_failure.wait(), _wait_until_late(has_approval, is_needed)
