@@ -116,11 +116,15 @@ def run_command(cluster, member, peaks, *arguments):
 
 
 def download_model(cluster, directory, round_number, peaks):
-    """Each home keeps its copy, and the last member's output stays in `directory`."""
+    """The last member's output stays in `directory`. The homes' equal copies become one file."""
     for member in cluster.members:
         shutil.rmtree(directory, ignore_errors=True)
         options = "--round", round_number, "--wait", "--output", directory
         run_command(cluster, member, peaks, "model", "get", *options)
+    first, *others = (next(cluster.get_home(member).glob("cache/models/*")) for member in cluster.members)
+    for path in others:
+        path.unlink()
+        path.hardlink_to(first)
 
 
 def run_round(cluster, directory, round_number, peaks):
