@@ -353,12 +353,14 @@ class ValidatorPool:
         """Yield one result of `attempt` for each validator, as they arrive. Use `contextlib.aclosing`.
 
         A caller that usually stops after `expected_count` results starts with the validators that gave them
-        last time, and one more in turn. As many again are added whenever the results run out or are late.
+        last time, and one more in turn. As many again are added whenever the results run out or are late,
+        and once if one of the validators is silent before half of the results have arrived.
         """
         refusals, loop = _Refusals(self._owners, lambda: self._current), asyncio.get_running_loop()
         orders, count = self._reply_orders, expected_count or len(self.endpoints)
         unasked, asked = iter(orders.get(count, self.endpoints)), dict[asyncio.Task[T], Endpoint]()
         answered: list[Endpoint] = []
+        silences, has_replaced = self._silences, False
         finished: asyncio.Queue[asyncio.Task[T]] = asyncio.Queue()
 
         async def ask(endpoint: Endpoint) -> T:
@@ -375,8 +377,26 @@ class ValidatorPool:
                 asked[task := asyncio.create_task(ask(endpoint))] = endpoint
                 task.add_done_callback(finished.put_nowait)
 
+        def list_pending() -> list[Endpoint]:
+            """Return none once the median reply has set its timer, or every validator has been asked."""
+            is_needed = len(answered) <= count // 2 and len(asked) < len(endpoints)
+            return [endpoint for task, endpoint in asked.items() if is_needed and not task.done()]
+
+        def check_silence() -> None:
+            for endpoint in list_pending()[:1]:
+                silences.start_check(endpoint)
+            replace_silent_validators()
+
+        def replace_silent_validators() -> None:
+            nonlocal has_replaced
+            if not (has_replaced or silences.silent.isdisjoint(list_pending())):
+                has_replaced = True
+                add_validators(count)
+
         start_time, endpoints = loop.time(), self.endpoints
         timers = [loop.call_later(MAX_REPLY_HEDGE_SECONDS, add_validators, len(endpoints))]
+        timers.append(loop.call_later(SILENCE_CHECK_SECONDS, check_silence))
+        silences.listeners.add(replace_silent_validators)
         try:
             add_validators(count + 1 if count in orders else len(endpoints))
             while len(answered) < len(endpoints):
@@ -390,6 +410,7 @@ class ValidatorPool:
                     timers.append(loop.call_later(delay, add_validators, count))
                 yield task.result()
         finally:
+            silences.listeners.remove(replace_silent_validators)
             for timer in timers:
                 timer.cancel()
             unasked_endpoints = list(unasked)

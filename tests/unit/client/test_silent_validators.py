@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from contextlib import aclosing
 
 import pytest
 
@@ -106,3 +107,29 @@ def test_long_reply_or_tunnel_is_no_silence(name):
     setattr(pool, name, lambda *_: True)
     time_calls(pool, 0)
     assert pool.asked == [0]
+
+
+async def time_query(pool):
+    """Return the seconds until f + 1 validators have answered, and the number of validators asked."""
+
+    async def attempt(endpoint):
+        pool.asked.append(endpoint)
+        await pool.wait_for_reply(endpoint)
+
+    start_time, answer_count, pool.asked = read_loop_time(), 0, []
+    async with aclosing(pool.validators.run_on_all(attempt, 14)) as answers:
+        async for _ in answers:
+            if (answer_count := answer_count + 1) == 14:
+                return read_loop_time() - start_time, len(pool.asked)
+
+
+@pytest.mark.parametrize(("paused_count", "expected_count"), [(0, 15), (8, 29), (13, 29)])
+def test_query_adds_validators_if_most_of_the_previous_ones_pause(paused_count, expected_count):
+    async def run():
+        pool = PausedValidators(())
+        await time_query(pool)
+        pool.paused = [ENDPOINTS.index(item) for item in pool.validators._reply_orders[14][:paused_count]]
+        return await time_query(pool)
+
+    seconds, asked_count = run_in_virtual_time(run())[0]
+    assert seconds < 0.4 and asked_count == expected_count
