@@ -96,7 +96,7 @@ def write_proof(directory: Path, proof: bundle.BundleProof) -> None:
 
 def write_payload(directory: Path, fingerprint: bytes, payload: Buffer) -> None:
     path = directory / bundle.get_payload_name(fingerprint)
-    # The caller may be a worker process.
+    # The caller may be a worker process, which does not inherit its parent's `export_files` block.
     with export_files():
         create_directory(path.parent, DIRECTORY_MODE)
         write_file(path, payload, mode=FILE_MODE)

@@ -240,7 +240,8 @@ class Session:
         from fedvault.client.submitting.masked_updates import prepare_pair_masks
 
         await asyncio.sleep(CONNECT_DELAY_SECONDS)
-        # The submission reports a missing key or a lack of memory.
+        # Without prepared masks, the submission computes them itself, and reports a missing key or
+        # a lack of memory.
         with suppress(FedvaultError, OSError, MemoryError):
             await prepare_pair_masks(self, await self.ledger.wait_for_head(self.ledger.head.header.height))
 

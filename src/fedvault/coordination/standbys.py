@@ -269,7 +269,8 @@ class StandbyPolicy:
         if max(planned_rank, rank) < 0:
             return Demand(partition.slices, None)
         if view.is_masked and planned_rank < 0:
-            # A standby replaces this machine, but nothing replaces its member's upload.
+            # A standby can replace this machine, but not its member's upload. Both use one link, so the
+            # machine reads nothing until that upload has ended.
             is_uploading = not view.is_final and inputs.is_announced(view.machine.organization)
             return None if is_uploading else Demand(partition.slices, None)
         # A replacement that is itself behind would finish last, so the next standby reads beside it.
@@ -279,7 +280,7 @@ class StandbyPolicy:
         # A standby that replaces a machine precedes all others.
         rank = max(rank + 1, 0)
         if rank <= 1 and is_catching_up(view, inputs, partition) and is_in_tail(view, inputs):
-            # It works like an active machine, so the slowest of them delays nobody.
+            # This standby works like an active machine, so the slowest active one delays no result.
             return Demand(partition.slices, None)
         if not rank or is_urgent or (has_reports and self._is_takeover_due(view, inputs, partition, timers)):
             return Demand(partition.slices, rank)

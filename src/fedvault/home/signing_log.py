@@ -120,7 +120,7 @@ def reserve_round(
                 write_file(path, _encode_reservation(reservation), overwrite=False)
                 return reservation
         if existing := _read_file(path):
-            # Its writer may have been killed before the sync.
+            # The reservation must be durable on return, and its writer may have died before the sync.
             sync_file(path)
             return existing
         logger.warning("replacing the damaged file %s", path)

@@ -267,7 +267,7 @@ class Participant:
             return False
         if client.read_last_round() < number:
             return False
-        # That process may have seen its update saved, which empties the outbox.
+        # A saved update leaves the outbox, so only the ledger shows whether the earlier process has one.
         updates = self._retry(lambda timeout: client.get_round(number, timeout=timeout)).updates
         return any(item.member == client.home.name for item in updates)
 

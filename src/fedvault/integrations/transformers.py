@@ -319,7 +319,7 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
                 self._parent.round_number,
                 step_count,
             )
-        # Even without a step, the adapter can have the momentum.
+        # Training must end with the global model, and even without a step the adapter has the momentum.
         if not is_adapter_replaced:
             self._load_parent(state, control)
         self._evaluation = None

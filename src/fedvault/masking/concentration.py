@@ -55,7 +55,7 @@ def check_concentration(update: ElementReader, parent: ElementReader) -> str | N
     with np.errstate(all="ignore"):
         total = sum(float(np.einsum("i,i", item, item)) for item in _iterate_changes(update, parent))
         if not math.isfinite(total):
-            # The masker names that cause.
+            # UpdateMasker refuses a non-finite change, with an error that names that cause.
             return None
         for changes in _iterate_changes(update, parent):
             count += int(np.count_nonzero(changes))

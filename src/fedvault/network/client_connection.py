@@ -180,7 +180,8 @@ class ClientConnection(ControlConnection):
             self._close_probe()
             return False
         if self.multiplexer:
-            # A probe would double the connections through a proxy, and every stream is already late.
+            # A silent connection to a gateway delays all its streams, so it is closed without a probe,
+            # which would double the connections through a proxy.
             return True
         if self._probe is None:
             peer.is_down, self._probe_check_count = True, 0
@@ -306,7 +307,7 @@ class ClientConnection(ControlConnection):
     def create_close_error(self) -> FedvaultError:
         assert self.close_error is not None
         error, route = self.close_error, self._peer.address
-        # Callers compare the servers' refusals, which a gateway does not cause.
+        # A gateway causes no refusal, and callers compare the servers' refusals. So only this error names it.
         if self._gateway_tunnel and error.code == "unavailable":
             route += f" through the gateway {self._gateway_tunnel.gateway_address}"
         return type(error)(f"{route}: {error}", error.code)
@@ -386,7 +387,8 @@ class ClientConnection(ControlConnection):
             connection.read_below_watermark()
         byte_rate = (peer.body_bytes - progress.previous_bytes) / max(progress.timeout, 1e-9)
         if progress.end_bytes == math.inf:
-            # Later, a server that trickles may be the only peer with a body.
+            # The minimum rate is fixed at the first timeout. Later, a slow server may be the only peer
+            # with a body, and would set its own minimum.
             min_rate = peer.rates.compute_min_rate(now - 2 * progress.timeout, now)
             progress.min_byte_rate = min(progress.min_byte_rate, min_rate)
             progress.end_bytes = peer.body_bytes + self._body_bytes

@@ -251,7 +251,7 @@ async def fetch_investigated_seeds(
     assert statement.masking is not None
     request = GetInvestigatedSeeds(statement.round_id, statement.member)
     current = ledger.shared.head.config.active_inspectors
-    # A removed inspector may never answer.
+    # A removed inspector may never answer, so only the current ones' refusals are awaited.
     awaited_names = round_config.active_inspectors.keys() & current.keys()
     refusals: dict[str, FedvaultError] = {}
     async with _poll_inspectors(pool, ledger, round_config, request, SeedList) as get_outcome:

@@ -111,7 +111,7 @@ class PayloadDraft:
                 return self._file.spool
             create_directory(directory, 0o700)
             return spools.create_spool(self._length, self._buffers, directory)
-        # The home may be read-only.
+        # A home that only reads may be read-only, so the system's temporary directory is the fallback.
         return spools.create_spool(self._length, self._buffers, Path(tempfile.gettempdir()))
 
     def _open_storage(self) -> spools.Spool:

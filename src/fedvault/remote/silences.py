@@ -11,7 +11,7 @@ from fedvault.runtime.tasks import start_background_task, start_tasks
 
 # An echo is late after this time plus two round trips.
 MIN_SILENCE_SECONDS = 0.1
-# The pool reports a silent server as down much earlier.
+# This only bounds an echo's task, because the pool reports a silent server as down much earlier.
 ECHO_TIMEOUT_SECONDS = 30.0
 
 
@@ -41,7 +41,7 @@ class SilenceDetector:
     async def _run_check(self, endpoint: Endpoint, timeout: float) -> None:
         try:
             async with start_tasks(self._exchange_echo(endpoint)) as (echo,):
-                # A pause of this process ends only one of the two waits.
+                # A pause of this process must not count as the peer's silence, and ends only one wait.
                 for _ in range(2):
                     await asyncio.wait([echo], timeout=timeout / 2)
                 # The answer may be queued behind a long reply.

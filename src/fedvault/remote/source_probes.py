@@ -93,7 +93,7 @@ class SourceProbes:
         """
 
         def list_sources(job: Job) -> list[Source]:
-            # A source whose cost has changed would count as untried.
+            # A Source's equality includes its cost, which `rank_sources` changes, so peers are compared.
             tried_peers = {item.peer for item in job.tried}
             return [item for item in self.rank_sources(sources) if item.peer not in tried_peers]
 

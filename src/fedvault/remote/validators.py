@@ -43,7 +43,7 @@ MIN_REPLY_HEDGE_SECONDS = 0.05
 MAX_REPLY_HEDGE_SECONDS = 1.5
 # A validator that has not replied after this time gets an echo, because a long poll hides its failure.
 SILENCE_CHECK_SECONDS = 0.1
-# Of one call. On a full link, every validator seems silent.
+# The most silent validators that one call replaces, because on a full link all of them seem silent.
 MAX_SILENCE_HEDGES = 3
 REFUSAL_TYPES = (RefusedError, InvalidInputError)
 

@@ -153,7 +153,8 @@ async def _read_certified_model(
         payload = cached = await session.model_cache.load_model(model.fingerprint) if uses_cache else None
         if payload is None and early and early.has_started:
             payload = await early.finish(model)
-        # The aggregators refuse a read that waits long for the attestation, but by now they have the delta.
+        # An early download can fail only because the attestation was late. The model is certified now, so
+        # the aggregators have the delta, and a second request is cheaper than a read of the whole model.
         if payload is None and (not (early and early.has_started) or early.has_failed):
             payload = await download_certified_delta(session, manifest, head_read, draft)
         if payload is None:

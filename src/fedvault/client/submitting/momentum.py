@@ -53,7 +53,8 @@ async def _read_previous_model(session: Session, model: ModelReference) -> memor
     except RefusedError:
         return None
     except (IntegrityError, UnavailableError) as error:
-        # Masking without it could omit the noise, and would give a retry other bytes.
+        # The noise depends on that model. An update that was masked without it could lack its noise, and
+        # a retry that can read the model would produce other bytes.
         raise UnavailableError(
             f"cannot read model {previous.round_number}, which the noise of a masked update needs under the "
             f"plan's momentum: {error}"

@@ -86,7 +86,7 @@ async def _refuse_input(session: Session, entry: SketchEntry) -> None:
         if (certified := current.find_update(member)) is None:
             is_pending = current.phase == "open"
         elif use and use.round_id == entry.round_id:
-            # A proposal can annul a revocation until the round closes.
+            # A proposal can annul a revocation until the close, so a revoked update is still pending.
             is_pending = current.phase == "open" or certified in current.get_input_set()
     if is_pending or (use and use.is_disclosed):
         round_id, verb = (

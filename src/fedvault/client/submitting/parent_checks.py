@@ -82,7 +82,8 @@ async def _fetch_parent_sketch(session: Session, head: Head, round_number: int, 
         logger.warning("cannot measure the change of model %d: %s", round_number, error)
         return None
     except (IntegrityError, UnavailableError) as error:
-        # Its holders can collude with the committee that has chosen the next model.
+        # The earlier model's holders can collude with the committee that has chosen the next one, so
+        # an unreadable model must not skip the check.
         raise UnavailableError(
             f"cannot measure the change of model {round_number}, so no masked update is submitted on it: "
             f"{error}"

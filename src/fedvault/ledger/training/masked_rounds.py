@@ -92,7 +92,7 @@ def apply_decision(transition: Transition, record: DecisionRecord) -> None:
             raise InvalidInputError(
                 "the decision's exclusions, clip factors or norms do not follow from the round's statements"
             )
-    # A later round may have a lower `min_updates`.
+    # This round's `min_updates` decides whether its norms are a baseline, since a later one may be lower.
     baseline = derive_baseline(decision, transition.round_config.rounds.min_updates)
     transition.put_masked_round(replace(state.masked_round, decided_norms=baseline))
 

@@ -304,7 +304,7 @@ class InitialModels:
         try:
             await asyncio.to_thread(_check_proposed_model, definition, payload)
         except UnavailableError:
-            # The copy is damaged.
+            # The cached payload is damaged, so it must not be served again.
             self._payloads.pop(name, None)
             raise
         return payload

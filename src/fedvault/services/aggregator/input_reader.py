@@ -77,7 +77,7 @@ class InputReader:
         owners = [config.node_owners[item].name if item in config.nodes else None for item in holders]
         endpoints = list(get_endpoints(config, holders))
         if is_uploading and statement.member in owners and statement.member != reader:
-            # The upload fills the sender's link.
+            # The upload fills the sender's link, so a read from the sender's own node would delay it.
             endpoints[owners.index(statement.member)] = None
         avoided = [index for index, name in enumerate(owners) if name in self._avoided_members - {reader}]
         update.source.avoided_peers = [peer for index in avoided if (peer := endpoints[index])]

@@ -210,7 +210,7 @@ class NodeContext:
             try:
                 return await asyncio.to_thread(read, self.files)
             except DamagedShardError:
-                # The file may have moved meanwhile.
+                # A file that has moved to the archive during the read looks damaged, but is read there.
                 if not self.is_archived(key):
                     raise
         assert self.archive is not None

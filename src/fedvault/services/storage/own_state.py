@@ -137,7 +137,8 @@ class OwnStateController:
             else:
                 node.is_reinstatement_due, interval = False, min(interval, IDLE_POLL_SECONDS)
                 if node.has_unwritable_shards:
-                    # A successful write ends that state, and a shard that nobody can rebuild causes none.
+                    # Only a successful write clears `has_write_failure`. If nobody can rebuild the
+                    # missing shards, no repair writes, so this probe does.
                     await asyncio.to_thread(node.files.check_writes, node.replica.state.round.number)
         except FedvaultError as error:
             logger.warning("this node stays %s for now: %s", own.state, error)

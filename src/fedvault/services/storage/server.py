@@ -305,7 +305,7 @@ class StorageServer:
         shard_count, damaged_count = database.get_totals().assigned_count, database.count_damaged()
         damaged = database.list_damaged(storage.MAX_LISTED_SHARDS)
         if node.archive and node.archive.outage:
-            # A reader misses these shards too.
+            # No reader gets an archived shard during an outage, so all of them count as damaged.
             damaged_count = shard_count - node.archive.index.get_totals().local_count
             damaged += node.archive.index.list_archived_positions(storage.MAX_LISTED_SHARDS - len(damaged))
         return storage.NodeReport(

@@ -171,7 +171,7 @@ class NodeCheck:
     async def _check_shard(self, name: BlobName, elapsed_seconds: float) -> None:
         claim, config = self._find_claim(name), self._ledger.head.config
         if name in self._failed_seconds and config.nodes[self._node_id].state != "active":
-            # The owner can change that state and undo it at will, so it only pauses the timer.
+            # An owner can drain and reinstate its node at will, so that must pause the timer, not reset it.
             entry = self._find_consistent_blob(name)
             if entry and self._node_id in entry.holders:
                 self.overdue_claims.pop(name, None)

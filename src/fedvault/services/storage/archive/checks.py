@@ -138,7 +138,7 @@ class ArchiveChecks:
         if start_time < archive.late_upload_deadline:
             pause = min(pause, LATE_UPLOAD_LISTING_INTERVALS * compute_check_interval(node.replica.config))
         elif node.database.count_damaged():
-            # The operator may restore their objects.
+            # The operator may restore the objects of damaged shards, which only a listing finds.
             pause = min(pause, LISTING_PAUSE_SECONDS_PER_DIRECTORY)
         await asyncio.sleep(max(duration / MAX_LISTING_TIME_FRACTION, MIN_CHECK_PAUSE_SECONDS))
         await wait_at_most(archive.listing_needed.wait(), pause)

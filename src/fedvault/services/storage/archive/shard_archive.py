@@ -217,7 +217,7 @@ class ShardArchive:
     def write_location(self) -> None:
         """Record that shards depend on this archive. Without the file, they would only be rebuilt."""
         if not (path := self._files.directory.with_name(LOCATION_FILE_NAME)).exists():
-            # A full disk is a reason to move shards.
+            # Moves free a full disk, so a failure to write this file must not stop them.
             with suppress(OSError):
                 write_file(path, f"{self._location}\n".encode())
 

@@ -162,7 +162,7 @@ class Collector:
         try:
             return (await node.read_metadata(key))[1] in node.replica.erased_blobs
         except (DamagedShardError, ArchiveError):
-            # A bucket can delete an object that it cannot read.
+            # An unreadable copy with an erased root counts as erased. Its deletion needs no read.
             return True
 
     async def _erase_shard(self, key: ShardKey) -> None:

@@ -130,7 +130,7 @@ class RepairJobs:
         movable = list(self.relocator.plan_moves(entry)) if is_elected else []
         in_place = [assignment.shard_index] if self._is_repairable_in_place(assignment) else []
         if in_place and node.archive:
-            # The disk has no space reserved for a shard that the archive has lost.
+            # An archived shard has no space reserved on the disk, so its restoration needs free capacity.
             try:
                 await node.quota.check_capacity(compute_file_size(entry.blob.header), "repair")
             except UnavailableError:
