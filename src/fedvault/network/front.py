@@ -203,10 +203,10 @@ class Front:
         candidates = map(self._routes.get, routes) if routes else self._routes.values()
         if (attachment := next(filter(None, candidates), None)) is None:
             self._refuse_arrival(arrival)
-        elif attachment.backlog or not self._hand_over(arrival, attachment):
+        elif attachment.backlog or not self._pass_socket(arrival, attachment):
             self._enqueue(arrival, attachment.backlog)
 
-    def _hand_over(self, arrival: _Arrival, attachment: _Attachment) -> bool:
+    def _pass_socket(self, arrival: _Arrival, attachment: _Attachment) -> bool:
         """Return False if `arrival` has to wait. Otherwise the front has closed its own descriptor."""
         try:
             socket.send_fds(attachment.channel, [arrival.hello], [arrival.stream.fileno()])
@@ -220,7 +220,7 @@ class Front:
         return True
 
     def _send_backlog(self, attachment: _Attachment) -> None:
-        while attachment.backlog and self._hand_over(next(iter(attachment.backlog)), attachment):
+        while attachment.backlog and self._pass_socket(next(iter(attachment.backlog)), attachment):
             pass
 
     def _enqueue(self, arrival: _Arrival, queue: ConnectionGroups[_Arrival]) -> None:

@@ -46,13 +46,13 @@ class SilenceDetector:
                     await asyncio.wait([echo], timeout=timeout / 2)
                 # The answer may be queued behind a long reply.
                 if not (echo.done() or self._pool.is_receiving_message(endpoint)):
-                    self._add_silent(endpoint)
+                    self._add_silent_endpoint(endpoint)
                 await echo
         finally:
             self._checked.discard(endpoint)
             self.silent.discard(endpoint)
 
-    def _add_silent(self, endpoint: Endpoint) -> None:
+    def _add_silent_endpoint(self, endpoint: Endpoint) -> None:
         """Validators often fail together, so the first silent one starts a check of all."""
         if not self.silent:
             for other in self._list_validators():

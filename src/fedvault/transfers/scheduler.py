@@ -39,7 +39,7 @@ MAX_BURSTY_BYTE_RATE, BURSTY_BACKLOG_FACTOR = 2e6, 2
 BACKLOG_FACTOR = 2
 # On a slow link that hides its queue, cancelled bytes still arrive, and make further transfers seem late.
 # So each hedge of a peer that does deliver doubles the deadlines, until this many completions (journal/2402).
-COMPLETIONS_PER_HEDGE, MAX_HEDGE_DEBT = 32, 3
+COMPLETIONS_PER_HEDGE, MAX_DOUBLING_COUNT = 32, 3
 
 
 class Direction(NamedTuple):
@@ -178,7 +178,7 @@ class Scheduler:
         # When a job may admit its next transfer.
         self._admission_time = math.inf
         # The doublings of the deadlines, of which each completion removes a fraction.
-        self._hedge_debt = 0.0
+        self._doubling_count = 0.0
         self._update_time, self._next_update_time, self._delivered_bytes = 0.0, math.inf, 0
 
     def add_job(self, job: Job) -> None:
@@ -235,7 +235,7 @@ class Scheduler:
         job.completed.add(source.part)
         if job.link_bytes:
             self._completion_rate.record_completion(job.link_bytes, now)
-        self._hedge_debt = max(0.0, self._hedge_debt - bool(job.byte_count) / COMPLETIONS_PER_HEDGE)
+        self._doubling_count = max(0.0, self._doubling_count - bool(job.byte_count) / COMPLETIONS_PER_HEDGE)
         if job.byte_count and not job.is_resumed(source):
             round_trip = self._link.get_round_trip(source.peer)
             self._record_slowness(transfer, round_trip, now)
@@ -251,9 +251,9 @@ class Scheduler:
                 self._record_slowness(transfer, round_trip, now)
         return redundant
 
-    def _add_hedge_debt(self) -> None:
+    def _double_deadlines(self) -> None:
         if self.limit.peak_byte_rate <= MAX_SLOW_BYTE_RATE and self._is_queue_hidden():
-            self._hedge_debt = min(self._hedge_debt + 1, MAX_HEDGE_DEBT)
+            self._doubling_count = min(self._doubling_count + 1, MAX_DOUBLING_COUNT)
 
     def _read_progress(self, now: float) -> None:
         for peer, queue in self._queues.items():
@@ -264,7 +264,7 @@ class Scheduler:
                 byte_count = min(unassigned_bytes, job.link_bytes)
                 if has_progress := has_progress or byte_count > transfer.delivered_bytes:
                     if transfer.is_late and transfer.progress_time == transfer.start_time:
-                        self._add_hedge_debt()
+                        self._double_deadlines()
                     transfer.progress_time = now
                 self._set_delivered_bytes(job, transfer, byte_count)
                 unassigned_bytes -= byte_count
@@ -315,7 +315,7 @@ class Scheduler:
             return seconds
 
         def is_late(job: Job, transfer: Transfer) -> bool:
-            scale = 2**-self._hedge_debt
+            scale = 2**-self._doubling_count
             seconds, silent_seconds = (
                 scale * (now - transfer.start_time),
                 scale * (now - transfer.progress_time),
@@ -366,7 +366,7 @@ class Scheduler:
         self._release_transfer(job, transfer)
         transfer.is_late = True
         if transfer.progress_time > transfer.start_time:
-            self._add_hedge_debt()
+            self._double_deadlines()
 
     def _get_rank(self, job: Job) -> tuple[TrafficClass, int]:
         return max(self._traffic_class, job.get_traffic_class()), job.get_priority()

@@ -67,8 +67,8 @@ def test_rows_with_more_digests_than_trainers_are_dropped():
     assert reports.deliver([oversized], PROJECTIONS[:4])[0].measurements is None
 
 
-@pytest.mark.parametrize(("junk_count", "is_restored"), [(6, True), (7, False)])
-def test_sender_can_store_two_previews_for_each_trainer_and_partition(junk_count, is_restored):
+@pytest.mark.parametrize(("extra_count", "is_restored"), [(6, True), (7, False)])
+def test_sender_can_store_two_previews_for_each_trainer_and_partition(extra_count, is_restored):
     reports = Reports()
-    reports.deliver(previews=PROJECTIONS[-junk_count:])
+    reports.deliver(previews=PROJECTIONS[-extra_count:])
     assert (reports.deliver([reports.abridge()], PROJECTIONS[:4]) == (reports.complete,)) == is_restored
