@@ -95,7 +95,12 @@ def test_100_rounds_fit_capacities_for_10_and_survive_the_loss_of_4_nodes_with_t
     assert not any("no_capacity" in cluster.read_log(name) for name in cluster.list_names())
     forecast = cluster.run_cli("storage", "status")["forecast"]
     assert forecast["is_archived"] and forecast["room_bytes"] < 12 * 10 * ROUND_BYTES
-    assert not list((cluster.directory / "data").rglob("1-*.shard"))
+    archived_keys = {item["Key"].split("/", 3)[3] for item in versions}
+    for name in (*lost, *kept):
+        # Only the spare copy of a hedged transfer may remain, which its node has never held for the ledger.
+        for path in cluster.get_data_directory(name).rglob("1-*.shard"):
+            assert path.parent.name == "trash" and f"{name}/0/{path.name}" not in archived_keys
+    assert sum(f"{name}/0/1-" in key for name in (*lost, *kept) for key in archived_keys) == 5 * 6
     assert replay_round(cluster, 1)
     fingerprints = read_fingerprints(cluster, [1, 50, 99])
 

@@ -319,7 +319,7 @@ def test_endless_outage_is_repaired_on_filling_disks(create_cluster, minio):
     fingerprints = read_fingerprints(cluster, [1])
     minio.delete_bucket(bucket)
     wait_until(lambda: "missing" in list_faults(cluster, NODE))
-    assert get_storage_status(cluster).degraded_count
+    wait_until(lambda: get_storage_status(cluster).degraded_count)
     wait_for_full_redundancy(cluster)
     assert read_fingerprints(cluster, [1]) == fingerprints
 

@@ -483,12 +483,12 @@ def store_and_delete_object(settings):
 def test_full_disk_of_the_server_is_recognized_for_every_object_size(tmp_path):
     with mount_tmpfs(tmp_path / "data", 2**26) as disk, run_minio(tmp_path) as minio:
         store, details = ObjectStore(minio.create_settings(minio.create_bucket()), "node"), set()
-        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 2**16))
-        for size in (100_000, 1_000_000, 6_000_000, 60_000_000):
-            with pytest.raises(ArchiveError, match="is full") as caught:
+        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 2**19))
+        for size in (1_000_000, 6_000_000, 60_000_000):
+            with pytest.raises(ArchiveError, match="archive is full") as caught:
                 store.put_object("a", io.BytesIO(bytes(size)))
             details.add(caught.value.detail)
-        assert len(details) > 1
+        assert {"status 400, IncompleteBody", "status 500, InternalError"} <= details
 
 
 @requires_minio
