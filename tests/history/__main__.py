@@ -108,11 +108,15 @@ def run_all(directory, seed, members, **options):
 @task_option
 @click.option("--seed", default=0, help="A restarted process needs the same seed.")
 @click.option("--until-stdin-closes", is_flag=True, help="End with the parent process.")
+@click.option("--false-masks", is_flag=True, help="Lie in masked rounds. `run` sets it for lying members.")
 @burst_option
-def send_load(home, history, task, seed, until_stdin_closes, burst_interval):
+def send_load(home, history, task, seed, until_stdin_closes, false_masks, burst_interval):
     """Send one member's or auditor's traffic until SIGTERM."""
     from tests.history.load import run_load
+    from tests.history.lying_trainers import install_false_masks
 
+    if false_masks:
+        install_false_masks()
     stop_event = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: threading.Thread(target=stop_event.set).start())
     if until_stdin_closes:

@@ -63,6 +63,7 @@ async def describe_masked_round(ledger, round_number):
             "member": entry.member,
             "fingerprint": entry.fingerprint.hex(),
             "adapter": masking.adapter_fingerprint.hex(),
+            "context": masking.context.hex(),
             "norm": masking.norm,
             "clip_factor": masking.clip_factor,
         }

@@ -9,6 +9,7 @@ import math
 import numpy as np
 
 from tests.history import payloads
+from tests.history.lying_trainers import has_false_words, list_false_peers
 from tests.support import independent_masking as rules
 
 
@@ -40,10 +41,10 @@ def substitute_adapter_fingerprints(events):
 
 @dataclasses.dataclass
 class Decision:
-    """What the rules give for a round's well-formed updates."""
+    """What the rules give for a round's readable updates. `reasons` are those of its exclusions."""
 
     norms: dict
-    over_bound: list
+    reasons: dict
     growth: float
     baseline_norms: dict
 
@@ -60,6 +61,29 @@ class MaskedRounds:
             if reference.get_index("decision", number) < math.inf:
                 self.decisions[number] = self._decide_round(number)
 
+    def list_mismatches(self, number, claims):
+        """Return the reasons that the lying members' false masks give, by member."""
+        contexts = {
+            member: bytes.fromhex(claims[member]["context"])
+            for member in claims.keys() & self.reference.lying_members
+        }
+        reasons = {
+            member: "projection_mismatch"
+            for member, context in contexts.items()
+            if has_false_words(context, member)
+        }
+        false_pairs = [
+            {member, peer}
+            for member, context in contexts.items()
+            for peer in list_false_peers(context, member, self.weights[number])
+        ]
+        measured = claims.keys() - reasons.keys()
+        return reasons | {
+            member: "seed_mismatch"
+            for member in measured
+            if 2 * sum({member, peer} in false_pairs for peer in measured) > len(measured) - 1
+        }
+
     def _decide_round(self, number):
         reference = self.reference
         claims = {
@@ -67,13 +91,16 @@ class MaskedRounds:
             for member in reference.get_input_set(number)
             if reference.get_index("exclusion", number, member) > reference.get_index("decision", number)
         }
+        reasons = self.list_mismatches(number, claims)
+        claims = {member: item for member, item in claims.items() if member not in reasons}
         norms = {member: item["norm"] for member, item in claims.items()}
         factors = {member: item["clip_factor"] for member, item in claims.items()}
         parent = self.decisions.get(reference.get_parent(number)["round"])
         growth = rules.compute_growth(norms, parent.baseline_norms if parent else {})
         over_bound = rules.list_over_bound(norms, factors, self.weights[number])
         input_factors = {member: factors[member] for member in factors.keys() - over_bound}
-        return Decision(norms, over_bound, growth, rules.limit_norms(norms, input_factors))
+        reasons |= dict.fromkeys(over_bound, "over_bound")
+        return Decision(norms, reasons, growth, rules.limit_norms(norms, input_factors))
 
     def _iterate_baselines(self, round_number):
         """Yield each earlier baseline, the latest first, with the number of the round that followed it."""
@@ -110,9 +137,8 @@ class MaskedRounds:
         return 1.0
 
     def check_exclusions(self, number, excluded):
-        """The load masks correctly, so no projection or seed gives a reason."""
         reasons = {member: reason for member, reason in excluded.items() if reason != "unreadable"}
-        if reasons != (expected := dict.fromkeys(self.decisions[number].over_bound, "over_bound")):
+        if reasons != (expected := self.decisions[number].reasons):
             yield f"the exclusions are {reasons}, expected {expected}"
 
     def check_model(self, number, manifest, parent_payload, model_payload, update_payloads):

@@ -71,6 +71,7 @@ class System:
     def start_client(self, name):
         command = ["tests.history", "load", "--home", self.cluster.get_home(name), "--seed", self.seed]
         command += ["--burst-interval", self._burst_interval] if self._burst_interval else []
+        command += ["--false-masks"] if name in self.lying_members else []
         self.clients[name] = [
             self._spawn_module(
                 f"{name}-load", *command, "--task", task, "--history", directory, "--until-stdin-closes"

@@ -11,6 +11,7 @@ from tests.history import payloads
 from tests.history.acknowledgements import record_acknowledgements, verify_acknowledgements
 from tests.history.assertions import assert_promises_hold
 from tests.history.editable_history import History
+from tests.history.lying_trainers import select_lie
 from tests.history.masked import Decision, MaskedRounds
 from tests.history.power_loss import mount_volumes
 from tests.history.promises import check_history
@@ -136,11 +137,30 @@ def test_last_clip_factor_is_dropped_by_any_round_without_the_trainer(absent_rou
     """Only round 1 gives a baseline, in which the outlier's norm is 4 times its median bound."""
     masked = MaskedRounds(Reference([], None), min_updates=3)
     norms = {OUTLIER: 8.0, "member-01": 1.0, "member-02": 1.0, "member-03": 1.0}
-    masked.decisions = {1: Decision(norms, [], 1.0, norms)}
+    masked.decisions = {1: Decision(norms, {}, 1.0, norms)}
     masked.weights = {number: dict.fromkeys(norms, 1) for number in range(1, 6)}
     if absent_round:
         del masked.weights[absent_round][OUTLIER]
     assert masked.compute_last_clip_factor(5, OUTLIER) == expected
+
+
+@pytest.mark.parametrize(
+    ("lie", "expected"),
+    [
+        (None, {}),
+        ("false_words", {OUTLIER: "projection_mismatch"}),
+        ("false_pair_seeds", {OUTLIER: "seed_mismatch"}),
+        ("one_false_pair_seed", {}),
+    ],
+)
+def test_checker_expects_a_mismatch_only_for_the_lie_of_a_lying_member(lie, expected):
+    context = next(bytes([value]) for value in range(256) if select_lie(bytes([value]), OUTLIER) == lie)
+    claims = {f"member-{index:02}": {"context": context.hex()} for index in range(4)}
+    masked = MaskedRounds(Reference([], None), min_updates=3)
+    masked.weights = {1: dict.fromkeys(claims, 1)}
+    assert masked.list_mismatches(1, claims) == {}
+    masked.reference.lying_members = {OUTLIER}
+    assert masked.list_mismatches(1, claims) == expected
 
 
 @use_private_mounts
