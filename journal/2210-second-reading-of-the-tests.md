@@ -20,7 +20,7 @@ take no rule from the product. The authors' lists are in [2070](2070-one-outbox-
 
 Promises 4 and 6 no longer exempt a copied update in a masked task, but no test submitted one.
 `test_copy_of_a_revoked_masked_update_reaches_no_model` does, and passes. Promise 10 had tests, but no row in `tests/README.md`.
-Promises 1 to 9, which include the brief's five, keep their tests, and the history checker also runs them on masked rounds.
+Promises 1 to 9 keep their tests, and the history checker also runs them on masked rounds.
 
 `test_promises_hold_in_masked_rounds_with_a_lying_member` failed now and then. The liar derived its seeds from its first decryption
 secret, also after its own edit had rotated that key, so its generator raised an error. It now uses the round's key. Two earlier runs

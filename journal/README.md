@@ -6,6 +6,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 - The numbers are not chronological. Entries below 100 belong to release 0.1, those from 100 to 499 to release 0.2,
   those from 500 to 1999 to release 0.3, and later ones to release 0.4.
 - **Holds:** the decision is in force. **Revised:** a later entry changes a part of it. **Superseded:** a later entry replaces it.
+- The entries' authors, testers and second readers are language models, not people.
 - Figures apply to the commit that was measured, also in an entry that holds.
 - `baseline`, or "the baseline", in entries 04 to 06 is commit a835ea9, the first complete version. Clones do not have that tag.
 
@@ -14,17 +15,17 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 1. The ledger is Simplex consensus as a pure state machine, and every vote is on disk before it is sent ([10](10-replica-design.md), [11](11-vote-dissemination.md), [2220](2220-records-by-digest.md)).
 2. Each block header commits to a small state, so one validator's proof suffices. "Latest" and "not found" need a quorum ([01](01-state-in-headers.md), [640](640-asking-only-a-quorum.md)).
 3. Each ledger version has its own rules, and old blocks replay under theirs ([101](101-ledger-version-2.md), [500](500-ledger-version-3.md), [2010](2010-ledger-version-4.md)).
-4. Any kind of model is one flat vector, which is hashed, encrypted and erasure-coded in about 80 slices ([2420](2420-any-model-as-one-vector.md), [174](174-slices.md), [25](25-shard-encoding.md)).
+4. Any kind of model is one flat vector, which is hashed, encrypted and erasure-coded slice by slice ([2420](2420-any-model-as-one-vector.md), [174](174-slices.md), [25](25-shard-encoding.md)).
 5. The sender signs its shards' holders, and reserves the round before it asks for a certificate ([132](132-signed-holders.md), [2072](2072-reservation-order-and-lost-certificates.md)).
 6. A home has one outbox file for each round, and every retry sends it ([2070](2070-one-outbox-file.md)).
 7. Updates are masked by default, and settings that cannot be masked are refused, never downgraded ([2000](2000-masked-rounds.md), [2300](2300-masks-are-the-default.md)).
 8. Inspectors hold the masks' seeds, and check each norm without reading the update. Only a majority computes, and each can add worker machines ([2000](2000-masked-rounds.md), [2521](2521-a-standby-uses-idle-cores.md), [2522](2522-worker-machines-of-an-inspector.md)).
 9. The default rule clips by a bound that knows the members' sizes. With masks, it comes from medians that the tolerated liars cannot set ([570](570-a-bound-that-knows-the-sizes.md), [2003](2003-bounds-that-liars-cannot-set.md)).
-10. No adapter or near copy enters two sums, and weights that expose an update must be accepted explicitly ([2190](2190-what-colluders-and-inspectors-learn.md), [2222](2222-a-third-privacy-test.md), [2623](2623-near-copies-that-passed.md)).
-11. A client protects its own update: it adds noise to values on a known grid, refuses a wrong parent, and only warns where a refusal would stop ordinary training ([2621](2621-dither.md), [2620](2620-trainers-check-their-parent.md), [2628](2628-ordinary-training-comes-first.md)).
+10. A client lets no adapter or near copy enter two sums, except as ordinary training repeats itself. Weights that expose an update must be accepted explicitly ([2190](2190-what-colluders-and-inspectors-learn.md), [2623](2623-near-copies-that-passed.md), [2628](2628-ordinary-training-comes-first.md)).
+11. A client protects its own update: it adds noise to values on a known grid, refuses a wrong parent, and only warns where a refusal would stop ordinary training ([2621](2621-dither.md), [2750](2750-noise-in-the-client.md), [2620](2620-trainers-check-their-parent.md), [2628](2628-ordinary-training-comes-first.md)).
 12. The arithmetic is exact, so aggregators and auditors agree bit for bit ([40](40-segmented-arithmetic.md)).
 13. Each slice has a committee of five, of which three must agree. Standbys wait for machines that advance, and a slow machine resigns ([175](175-committees.md), [2090](2090-masked-rounds-in-the-coordinator.md), [2540](2540-standbys-wait-for-progress.md), [2544](2544-slow-machines-resign.md)).
-14. Members download a delta, of 8 bits for a large model, but whole models are stored, and only then certified ([2110](2110-the-model-delta.md), [2560](2560-8-delta-bits-by-default.md), [2381](2381-the-certificate-still-follows-the-shards.md)).
+14. After a masked round, members download a delta, of 8 bits for a large model, but whole models are stored, and only then certified ([2110](2110-the-model-delta.md), [2560](2560-8-delta-bits-by-default.md), [2381](2381-the-certificate-still-follows-the-shards.md)).
 15. Group keys are verifiable and rotate, and a new reader needs two thirds of a task's participants ([100](100-verifiable-group-keys.md), [2030](2030-one-approvals-rule.md)).
 16. Holders repair in turns without a coordinator, and yield to rounds ([28](28-repair.md), [651](651-one-bucket-for-background-work.md)).
 17. A quorum's failed challenges move a shard, and after many such moves its node is declared lost. Evidence that the tolerated liars can forge changes nothing ([2440](2440-a-failed-challenge-moves-a-shard.md), [2640](2640-a-node-that-loses-many-shards.md), [521](521-forgeable-evidence.md)).
@@ -35,7 +36,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 22. A bundle has a round's opening state and blocks, so anyone can replay it offline ([60](60-audit-bundle.md), [2130](2130-replay-of-masked-rounds.md)).
 23. Auditors sign each replay. A dispute marks a model, and a false one stops no round ([270](270-continuous-audit.md), [2620](2620-trainers-check-their-parent.md)).
 24. A rollback deletes nothing, and an erasure takes a proposal ([511](511-rollbacks-that-delete-nothing.md), [271](271-erasure.md)).
-25. The integrations state a contract for optimizers, and search nothing in the user's process ([2150](2150-one-rule-for-optimizers.md)).
+25. The integrations state a contract for optimizers, instead of searching the user's process for copies of the weights ([2150](2150-one-rule-for-optimizers.md)).
 
 ## Release 0.4
 
@@ -69,7 +70,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2170 Fewer blocks for spread arrivals](2170-fewer-blocks-for-spread-arrivals.md) | Updates share a block until the close is near, and absent keys are remembered. A tiny round takes a quarter less CPU time. | Holds |
 | [2171 An idle consortium](2171-an-idle-consortium.md) | Heartbeats and periodic steps share wakeups, and every second idle heartbeat is omitted. | Holds |
 | [2190 What colluders and inspectors learn](2190-what-colluders-and-inspectors-learn.md) | A masked task's exposure rule subtracts g members, and a masked model has at least 2,240 values. | Holds |
-| [2210 A second reading of the tests](2210-second-reading-of-the-tests.md) | A verdict for each deleted or changed test, with nine findings, and the lines of code that the simplifications removed. | Holds |
+| [2210 A second reading of the tests](2210-second-reading-of-the-tests.md) | A verdict for each deleted or changed test, with nine findings. The simplifications removed 1,678 lines of code, or 2,092 with those of 2440. | Holds |
 | [2220 Records by digest](2220-records-by-digest.md) | Resent records stalled the ledger on slow links. Proposals and repeated forwards now carry digests. | Holds |
 | [2221 Masked rounds on separate machines, by change](2221-masked-rounds-on-separate-machines.md) | Stock and jumbo hosts, failures, and members as inspectors. | Holds |
 | [2222 A third test of the privacy](2222-a-third-privacy-test.md) | A recovery repeated pair seeds, and few changed values were readable. A sum of 16-bit updates can be separated. | Revised by [2621](2621-dither.md) |
