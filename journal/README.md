@@ -119,7 +119,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2581 The first shards end first](2581-the-first-shards-end-first.md) | An upload is bound by its link. The last three shards wait, so readers get theirs earlier. | Holds |
 | [2582 The rate of a very slow link](2582-the-rate-of-a-very-slow-link.md) | Completed transfers measure it, so waiting ones are not duplicated. | Holds |
 | [2583 A large upload on a busy host](2583-a-large-upload-on-a-busy-host.md) | Large shards start at once, and the checks of the values run beside them. | Holds |
-| [2584 A client's writes, and a round of 2 GB](2584-a-clients-writes-and-a-round-of-2-gb.md) | The outbox and the model's copy cost no time here. No process needs 1 GB. | Holds |
+| [2584 A client's writes, and a round of 2 GB](2584-a-clients-writes-and-a-round-of-2-gb.md) | The outbox and the model's copy cost no time here. No process needs 1 GB. | Revised by [2740](2740-what-a-burst-writes.md) |
 | [2585 Slow uploads and deltas under faults](2585-slow-uploads-and-deltas-under-faults.md) | A stored shard ends its open uploads, a silent forwarder loses all its windows, and a failed delta is requested again. | Holds |
 | [2620 Trainers check their parent](2620-trainers-check-their-parent.md) | A trainer recomputes a masked model that is disputed or has moved too far, and submits nothing on a wrong one. | Revised by [2628](2628-ordinary-training-comes-first.md) |
 | [2621 Dither](2621-dither.md) | A sender adds noise to 16-bit values and to Adam's first step, so that no sum separates them. | Revised by [2628](2628-ordinary-training-comes-first.md) |
@@ -143,6 +143,8 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2501 A false outage of an archive](2501-a-false-outage-of-an-archive.md) | The grace period starts with a failed challenge, and covers only earlier blobs for which the node blames its archive. | Holds; 2760 ends the repairers' wait |
 | [2760 A lost node is always repaired](2760-a-lost-node-is-always-repaired.md) | A claimed outage delays no repair after its day. Shards that pass through a disk use the repair reserve. MinIO's full disk is named. | Holds |
 | [2600 Where the fixed costs go](2600-where-the-fixed-costs-go.md) | A filter in memory proves ledger keys absent. Messages and signature checks keep both CPU goals out of reach. Slow links no longer stalled a burst. | Holds |
+| [2740 What a burst writes](2740-what-a-burst-writes.md) | The outbox's sync doubles a burst's disk time on one machine, and stays. The long stalls were not reproduced. | Holds |
+| [2741 A round of 2 GB with the defaults](2741-a-round-of-2-gb-with-the-defaults.md) | All processes need 6.1 GB together, and each aggregator 18 GB of files. | Holds |
 
 ## Ledger
 
