@@ -127,8 +127,10 @@ async def time_query(pool):
 def test_query_adds_validators_if_most_of_the_previous_ones_pause(paused_count, expected_count):
     async def run():
         pool = PausedValidators(())
-        await time_query(pool)
-        pool.paused = [ENDPOINTS.index(item) for item in pool.validators._reply_orders[14][:paused_count]]
+        # The first query asks all validators, and the second those that answered first.
+        for _ in range(2):
+            await time_query(pool)
+        pool.paused = [ENDPOINTS.index(item) for item in pool.asked[:paused_count]]
         return await time_query(pool)
 
     seconds, asked_count = run_in_virtual_time(run())[0]
