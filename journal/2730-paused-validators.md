@@ -2,9 +2,9 @@
 
 ## Problem
 
-In [2661](2661-the-large-consortium-by-change.md), 12 of 40 paused validators raised close-to-model from 1.6 to 5.0 s. The goal is at most 2 s more. The last aggregators and
-trainers of that round's end were all those of members whose validator was paused. The fault of [2221](2221-masked-rounds-on-separate-machines.md), which cost 0.3 s, stopped all servers of
-7 members, so their aggregators did not wait for a validator. The two rounds therefore show no regression.
+In [2661](2661-the-large-consortium-by-change.md), 12 of 40 paused validators raised close-to-model from 1.6 to 5.0 s. The goal is at most 2 s more. The last aggregators to get
+the decision, and the last trainers to hold the model, all belonged to members whose validator was paused. In [2221](2221-masked-rounds-on-separate-machines.md), one round with that fault
+took only 0.3 s more. Its pause began 0.5 s later, so it may have missed most of the round's end. I did not run that commit again.
 
 ## Consensus is the smaller part
 
@@ -32,7 +32,7 @@ That is at most 1.1 s, so consensus is unchanged.
 | Option | Result |
 | --- | --- |
 | A shorter hedge | Not tried. A long poll is usually unanswered, so every wait would send more requests. |
-| Prefer the validator that answered last | Not tried. A fast liar could become every client's first validator ([530](530-bounded-lag.md)). |
+| Prefer the validator that answered last | Rejected earlier. A fast liar could become every client's first validator ([530](530-bounded-lag.md)). |
 | Send an echo when a call has no reply after 0.1 s | Chosen. Only a validator's own silence demotes it, and only until it answers. |
 
 An echo is late after 0.1 s plus two round trips. The first late echo starts a check of all connected validators, so a region is found at once. A call adds at most three
