@@ -1,6 +1,5 @@
 """Repeated training enters no second sum, and new training is not mistaken for it."""
 
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 from unittest import mock
@@ -21,7 +20,7 @@ from tests.cluster.governance_support import execute_proposal
 from tests.cluster.harness import PRIVACIES, TIMEOUT, copy_home
 from tests.cluster.task_support import create_task
 from tests.support.faulty_rounds import flatten_tensors
-from tests.support.interrupted_submissions import CrashError, create_near_copy
+from tests.support.interrupted_submissions import CrashError, create_near_copy, submit_until_uploaded
 from tests.support.storage import delete_round_shards
 
 MEMBER = "member-00"
@@ -146,21 +145,37 @@ def test_lost_previous_model_stops_only_a_program_that_may_have_added_momentum(c
     with pytest.raises(UnavailableError, match="cannot read model 1, which the noise"):
         cluster.get_client(MEMBER).submit_update(update, parent=parent, timeout=TIMEOUT)
 
-    def complete_round(member):
-        """`join` finishes the update that the failed call has left in the outbox."""
-        with closing(Participant(cluster.get_home(member), timeout=TIMEOUT)) as participant:
-            model = participant.join()
-            if member != MEMBER:
-                seed = cluster.members.index(member)
-                model = participant.complete_round(3, take_sign_step(participant.start_tensors, seed))
-            return len(model.manifest.inputs)
-
     with (
         mock.patch("fedvault.integrations.participant.MOMENTUM_TIMEOUT_SECONDS", 2),
-        ThreadPoolExecutor(len(cluster.members)) as executor,
+        closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as interrupted,
+        closing(Participant(cluster.get_home(other := cluster.members[1]), timeout=TIMEOUT)) as participant,
     ):
-        assert set(executor.map(complete_round, cluster.members)) == {len(cluster.members)}
-    assert np.std(measure_noise(cluster.get_client(MEMBER), 3, update)) > 2e-4
+        # The failed call has left its update in the outbox.
+        with (
+            mock.patch("fedvault.integrations.participant._RETRY_DELAY_SECONDS", np.inf),
+            pytest.raises(UnavailableError, match="cannot read model 1, which the noise"),
+        ):
+            interrupted.join()
+        participant.join()
+        with mock.patch.object(participant, "join"):
+            participant.complete_round(3, update := take_sign_step(participant.start_tensors, 1))
+    assert np.std(measure_noise(cluster.get_client(other), 3, update)) > 2e-4
+
+
+def test_interrupted_update_keeps_its_noise_if_the_restart_has_no_momentum(create_cluster):
+    cluster = create_cluster(plan={"momentum": 0.8}, aggregation={"privacy": "masked"})
+    previous, parent = cluster.get_client().get_model(), cluster.run_round()
+    update = take_sign_step(add_momentum(parent.tensors, previous.tensors, 0.8))
+    submit_until_uploaded(cluster.get_client(MEMBER), update, parent=parent)
+    for member in cluster.members[1:]:
+        other_update = cluster.create_update(member, 2, parent)
+        cluster.get_client(member).submit_update(other_update, parent=parent, timeout=TIMEOUT)
+    with (
+        closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant,
+        mock.patch.object(participant, "_read_parent_of_model", side_effect=UnavailableError("an outage")),
+    ):
+        assert participant.join().round_number == 2
+    assert np.std(measure_noise(cluster.get_client(MEMBER), 2, update)) > 2e-4
 
 
 def repeat_round_with_momentum(create_cluster, privacy, training_ratio):

@@ -54,6 +54,19 @@ def _select_trained_tensors(model: Model) -> Tensors:
     return {name: values for name, values in model.checkpoint_tensors.items() if name not in kept_names}
 
 
+def _compute_start_tensors(model: Model, previous: Model | None) -> Tensors:
+    """The result depends only on `model` and its own parent, which no rollback to `model` abandons.
+
+    So a restart, a missed round or a round without a model needs no state and no special case.
+    """
+    if previous is None:
+        return model.checkpoint_tensors
+    return {
+        **model.checkpoint_tensors,
+        **add_momentum(_select_trained_tensors(model), previous.checkpoint_tensors, model.plan.momentum),
+    }
+
+
 class Participant:
     """One member's part in a task's rounds, which both integrations use.
 
@@ -116,11 +129,15 @@ class Participant:
             self._earlier_round = self._client.read_last_round()
         while True:
             model = self._retry(partial(self._client.wait_for_parent, min_round))
-            start_tensors = self._compute_start_tensors(model)
+            if previous := self._find_previous_model(model):
+                self._share_previous_model(model, previous)
             if model.is_final or not self._finish_earlier_update(model):
                 break
             min_round = model.next_round + 1
-        self.start_tensors, self._parent = start_tensors, model
+        if previous is None:
+            # An earlier process may have added momentum, so its update must be finished before this.
+            self._share_previous_model(model, None)
+        self.start_tensors, self._parent = _compute_start_tensors(model, previous), model
         self.deadline.begin_round(model.next_round)
         return model
 
@@ -226,31 +243,24 @@ class Participant:
         )
         return RoundTime(seconds_left, self._client.session.ledger.head.round_config.rounds.deadline_seconds)
 
-    def _compute_start_tensors(self, model: Model) -> Tensors:
-        """The result depends only on `model` and its own parent, which no rollback to `model` abandons.
-
-        So a restart, a missed round or a round without a model needs no state and no special case.
-        The session gets that parent too, so that it finds a masked update's grid without another download.
-        """
+    def _find_previous_model(self, model: Model) -> Model | None:
+        """Return the parent of `model`, or None if training starts without momentum."""
         if model.is_final or not model.plan.momentum or model.manifest.parent is None:
-            return model.checkpoint_tensors
-        previous = self._parent
-        if previous is None or previous.fingerprint != model.manifest.parent:
-            try:
-                previous = self._read_parent_of_model(model)
-            except FedvaultError as error:
-                # That model may be lost, or date from before the member joined.
-                _logger.warning("round %d starts without momentum: %s", model.next_round, error)
-                previous = None
+            return None
+        if self._parent and self._parent.fingerprint == model.manifest.parent:
+            return self._parent
+        try:
+            return self._read_parent_of_model(model)
+        except FedvaultError as error:
+            # That model may be lost, or date from before the member joined.
+            _logger.warning("round %d starts without momentum: %s", model.next_round, error)
+            return None
+
+    def _share_previous_model(self, model: Model, previous: Model | None) -> None:
+        """With `previous`, the session finds a masked update's grid without another download."""
         if (session := self._client.session).ledger.head.round_config.is_masked:
             reference = ModelReference(model.round_number, bytes.fromhex(model.fingerprint))
             session.previous_models = {reference: previous.payload if previous else None}
-        if previous is None:
-            return model.checkpoint_tensors
-        return {
-            **model.checkpoint_tensors,
-            **add_momentum(_select_trained_tensors(model), previous.checkpoint_tensors, model.plan.momentum),
-        }
 
     def _read_parent_of_model(self, model: Model) -> Model:
         timeout = self._limit_timeout(MOMENTUM_TIMEOUT_SECONDS)
