@@ -152,7 +152,7 @@ def test_lost_previous_model_stops_only_a_program_that_may_have_added_momentum(c
     ):
         # The failed call has left its update in the outbox.
         with (
-            mock.patch("fedvault.integrations.participant._RETRY_DELAY_SECONDS", np.inf),
+            mock.patch("fedvault.integrations.participant.RETRY_DELAY_SECONDS", np.inf),
             pytest.raises(UnavailableError, match="cannot read model 1, which the noise"),
         ):
             interrupted.join()
@@ -172,9 +172,10 @@ def test_interrupted_update_keeps_its_noise_if_the_restart_has_no_momentum(creat
         cluster.get_client(member).submit_update(other_update, parent=parent, timeout=TIMEOUT)
     with (
         closing(Participant(cluster.get_home(MEMBER), timeout=TIMEOUT)) as participant,
-        mock.patch.object(participant, "_read_parent_of_model", side_effect=UnavailableError("an outage")),
+        mock.patch.object(Client, "get_model", side_effect=UnavailableError("an outage")) as get_model,
     ):
         assert participant.join().round_number == 2
+    assert get_model.called
     assert np.std(measure_noise(cluster.get_client(MEMBER), 2, update)) > 2e-4
 
 

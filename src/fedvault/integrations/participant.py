@@ -36,7 +36,7 @@ from fedvault.runtime.arguments import RoundNumber, check_arguments
 
 T = TypeVar("T")
 
-_RETRY_DELAY_SECONDS = 1.0
+RETRY_DELAY_SECONDS = 1.0
 # Training continues without the results of these requests.
 _POLL_TIMEOUT_SECONDS = 10.0
 _REPORT_TIMEOUT_SECONDS = 120.0
@@ -322,7 +322,7 @@ class Participant:
             try:
                 return request(None if self._timeout is None else max(0.0, deadline - time.monotonic()))
             except UnavailableError as error:
-                if deadline - time.monotonic() < 2 * _RETRY_DELAY_SECONDS:
+                if deadline - time.monotonic() < 2 * RETRY_DELAY_SECONDS:
                     raise
                 _logger.warning("retrying: %s", error)
-                time.sleep(_RETRY_DELAY_SECONDS)
+                time.sleep(RETRY_DELAY_SECONDS)
