@@ -54,3 +54,9 @@ The final rule also counts the mover's backlog, because a batch of shards commit
 
 A small probe cannot find a full disk, because it still fits. A delay between the read-back and the file's deletion would cover the power loss,
 but no length is safe for every server, so it was not built.
+
+## False warnings after a node's power loss
+
+The record of a move is not synced, so the inventory, the scrub or a read could find the file missing before the first listing restored that record
+([2700](2700-promises-of-masked-rounds-on-separate-machines.md)). No shard is rebuilt before that listing has ended. Delaying the inventory left the other
+callers. Now a node with an archive logs and counts damage only after its first listing, and only if the shard is still damaged.

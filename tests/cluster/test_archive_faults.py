@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 
 import pytest
 
@@ -404,3 +405,25 @@ def test_power_loss_at_every_step_of_a_move_loses_no_shard(tmp_path, minio):
             volume.restore_power()
 
         interrupt_every_step(cluster, minio, cut_power)
+        assert DAMAGE_MESSAGE not in cluster.read_log(NODE)
+
+
+def test_move_whose_record_is_lost_is_not_reported_as_damage(cluster, minio):
+    """An earlier copy of the database stands for the writes that a power loss drops."""
+    settings, directory = minio.create_settings(minio.create_bucket()), cluster.get_data_directory(NODE)
+    start_nodes(cluster, [NODE], replace(settings, after_seconds=3600))
+    run_round_with_node(cluster)
+    wait_until(lambda: cluster.get_status(NODE).round_number > cluster.get_client().get_model().round_number)
+    cluster.stop(NODE)
+    files = {path: path.read_bytes() for path in directory.iterdir() if path.is_file()}
+    start_nodes(cluster, [NODE], settings)
+    wait_until_archived(cluster, NODE)
+    archived_count = get_gauge(cluster, NODE, "archived_shard_count")
+    cluster.stop(NODE)
+    for path, data in files.items():
+        path.write_bytes(data)
+    start_nodes(cluster, [NODE], settings)
+    wait_until(lambda: get_gauge(cluster, NODE, "archived_shard_count") == archived_count > 0)
+    assert get_storage_status(cluster).degraded_count == 0
+    assert DAMAGE_MESSAGE not in cluster.read_log(NODE)
+    assert not get_gauge(cluster, NODE, "repaired_shards_total")

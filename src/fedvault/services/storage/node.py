@@ -95,6 +95,7 @@ class NodeContext:
         # Shards that are being received, written or archived, which the collector must not touch.
         self.incoming: Counter[ShardKey] = Counter()
         self.counters: Counter[str] = Counter()
+        self._unreported_damage: dict[Position, str] = {}
         # Whether the validators have declared this node lost, and it has stopped waiting for the moves.
         self.is_reinstatement_due = False
         # Whether the ledger has refused to void the receipts of an earlier disk.
@@ -174,9 +175,19 @@ class NodeContext:
     def mark_damaged(self, position: Position, key: ShardKey, reason: str) -> None:
         """Queue the shard for repair in place, if it is assigned to this node."""
         if self.replica.set_damaged(position, key, True):
-            logger.warning("a shard is damaged and will be repaired: %s", reason)
-            self.counters["damaged_shards"] += 1
+            self._unreported_damage[position] = reason
+            # A power loss can revert the record of a move, which the first listing restores.
+            if self.archive is None or self.archive.is_first_listing_over:
+                self.report_damage()
             self.repair_needed.set()
+
+    def report_damage(self) -> None:
+        """Log and count each newly marked shard that is still damaged."""
+        for position, reason in self._unreported_damage.items():
+            if self.database.find_damaged(position):
+                logger.warning("a shard is damaged and will be repaired: %s", reason)
+                self.counters["damaged_shards"] += 1
+        self._unreported_damage.clear()
 
     async def run_write(self, write: Callable[[], T]) -> T:
         """Run `write` in a thread. A cancellation waits for its end, and a failed sync is fatal."""

@@ -134,6 +134,7 @@ class ArchiveChecks:
             self._index.limit_unlisted_records(0)
             duration = time.monotonic() - start_time
         archive.is_first_listing_over, archive.listing_time = True, start_time
+        node.report_damage()
         node.repair_needed.set()
         if start_time < archive.late_upload_deadline:
             pause = min(pause, LATE_UPLOAD_LISTING_INTERVALS * compute_check_interval(node.replica.config))
