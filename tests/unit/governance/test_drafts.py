@@ -189,7 +189,7 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
             "remove trainer",
         ],
         formats.ReplaceAggregators(None): [
-            "replace the aggregators, which read updates in plaintext",
+            "replace the aggregators, which read the updates of plaintext tasks",
             "appoint every present and future trainer that runs servers",
         ],
         formats.SetAggregatorMachines("north", 2, ("a:1",)): [
@@ -244,7 +244,7 @@ def test_every_kind_of_change_shows_its_keys_and_fingerprints():
         ],
         formats.RotateGroupKey("models"): ["rotate the models key"],
         formats.SetAggregators(("north",)): [
-            "change the aggregators, which read updates in plaintext",
+            "change the aggregators, which read the updates of plaintext tasks",
             "add north",
         ],
     }

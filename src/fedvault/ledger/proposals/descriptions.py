@@ -186,7 +186,7 @@ def _describe_change(change: formats.Change) -> list[str]:
             return [f"{_STATE_VERBS[state]} {name}"]
         case formats.SetAggregators(added, removed):
             details = [*(f"add {name}" for name in added), *(f"remove {name}" for name in removed)]
-            return ["change the aggregators, which read updates in plaintext", *details]
+            return ["change the aggregators, which read the updates of plaintext tasks", *details]
         case formats.SetRoles(name, granted, withdrawn):
             details = [*(f"add {role}" for role in granted), *(f"remove {role}" for role in withdrawn)]
             return [f"change the roles of {name}", *details]
@@ -195,7 +195,7 @@ def _describe_change(change: formats.Change) -> list[str]:
                 "every present and future trainer that runs servers" if names is None else ", ".join(names)
             )
             return [
-                "replace the aggregators, which read updates in plaintext",
+                "replace the aggregators, which read the updates of plaintext tasks",
                 f"appoint {appointed}",
             ]
         case formats.SetAggregatorMachines(name, kept_count, added):
