@@ -4,6 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from fedvault.formats.inspector_requests import ExpansionResult
 from fedvault.masking.inspection import project_masks
@@ -37,8 +38,9 @@ def create_inspection():
     round_ = MaskedArithmetic(*create_config([1] * 5, (2**21 + 5,)))
     submissions = [round_.mask_update(name, round_.create_update(0)) for name in round_.names]
 
-    def create(index, **options):
+    def create(index, *, is_valid=True, **options):
         fingerprint, masking, seeds, _ = submissions[index]
+        masking = masking if is_valid else replace(masking, projection=bytes(len(masking.projection)))
         statement = SimpleNamespace(member=round_.names[index], fingerprint=fingerprint, masking=masking)
         return Inspection(round_.parameters, statement, seeds, **options)
 
@@ -114,6 +116,30 @@ def test_job_of_a_silent_machine_is_assigned_again_and_counts_once(create_inspec
         exchanges = [asyncio.create_task(expander.exchange_job(result)) for result in results]
         await task
         assert inspection.find_refusal() is None and not any(item.done() for item in exchanges)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("is_valid", [True, False])
+@pytest.mark.parametrize("index_offset", [0, 1000])
+def test_only_local_results_refuse_an_update(create_inspection, is_valid, index_offset):
+    async def run():
+        expander = Expander([worker := ManualWorker()])
+        inspection = create_inspection(0, is_valid=is_valid)
+        task = asyncio.create_task(expander.complete_inspection(inspection))
+        await asyncio.sleep(0)
+        job = await expander.exchange_job(None)
+        result = ExpansionResult(job.challenge, job.first_index + index_offset, project_masks(job)[::-1])
+        exchanges = []
+        for _ in range(1 + JOB_COUNT):
+            exchanges.append(asyncio.create_task(expander.exchange_job(result)))
+            await worker.finish_call()
+            await asyncio.sleep(0.01)
+        await task
+        exchanges.append(asyncio.create_task(expander.exchange_job(result)))
+        await asyncio.sleep(0)
+        assert (inspection.find_refusal() is None) == is_valid
+        assert not any(item.done() and item.result() for item in exchanges)
 
     asyncio.run(run())
 

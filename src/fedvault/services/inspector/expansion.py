@@ -1,6 +1,7 @@
 """The expansion and projection of masks, in worker processes. Threads would contend (journal/2050)."""
 
 import asyncio
+import logging
 from collections import deque
 from collections.abc import Sequence
 from functools import partial
@@ -19,6 +20,8 @@ from fedvault.services.workers import Worker
 MAX_WORKER_COUNT = 32
 # A job takes at most about 0.2 s. One that a worker machine has not returned by this time is assigned again.
 LEASE_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
 
 
 def compute_worker_count(process_count: int) -> int:
@@ -51,18 +54,23 @@ class Inspection:
         assert statement.masking is not None
         self._parameters, self.member, self._masking = parameters, statement.member, statement.masking
         jobs = list_inspection_jobs(parameters, self.member, statement.fingerprint, self._masking, seeds)
-        self.unassigned_jobs, self._job_count = deque(jobs), len(jobs)
+        self.unassigned_jobs, self._jobs = deque(jobs), jobs
         self.challenge = jobs[0].challenge
         # By the `first_index` of the job.
         self.projections: dict[int, bytes] = {}
         self.error: BaseException | None = None
+        # Worker machines get no job of a local inspection, and their results for it are ignored.
+        self.is_local = self.has_remote_results = False
         # A standby starts at the end of the late inspector's queue, so that both rarely expand one update.
         number = next(self._arrival_numbers)
         self.priority = earlier_count, is_standby, -number if is_standby else number
 
     @property
     def is_complete(self) -> bool:
-        return len(self.projections) == self._job_count
+        return len(self.projections) == len(self._jobs)
+
+    def discard_results(self) -> None:
+        self.unassigned_jobs, self.projections, self.has_remote_results = deque(self._jobs), {}, False
 
     def find_refusal(self) -> str | None:
         """Call once it is complete."""
@@ -92,8 +100,9 @@ class Expander:
     def pending_count(self) -> int:
         return len(self._awaited)
 
-    def _find_next_inspection(self) -> Inspection | None:
-        candidates = (item for item in self._awaited if item.unassigned_jobs and not item.error)
+    def _find_next_inspection(self, *, is_remote: bool = False) -> Inspection | None:
+        allowed = (item for item in self._awaited if not (is_remote and item.is_local))
+        candidates = (item for item in allowed if item.unassigned_jobs and not item.error)
         return min(candidates, key=lambda item: item.priority, default=None)
 
     def _start_jobs(self) -> None:
@@ -121,11 +130,13 @@ class Expander:
 
     async def exchange_job(self, result: ExpansionResult | None) -> ExpansionJob | None:
         """Record a worker machine's `result`, and return its next job."""
-        if result and (inspection := self._by_challenge.get(result.challenge)):
+        if result and (inspection := self._by_challenge.get(result.challenge)) and not inspection.is_local:
             inspection.projections[result.first_index] = result.projection
+            inspection.has_remote_results = True
             self._changes.notify()
-        await self._changes.wait_until(lambda: self._find_next_inspection() is not None, JOB_WAIT_SECONDS)
-        if (inspection := self._find_next_inspection()) is None:
+        find_inspection = partial(self._find_next_inspection, is_remote=True)
+        await self._changes.wait_until(lambda: find_inspection() is not None, JOB_WAIT_SECONDS)
+        if (inspection := find_inspection()) is None:
             return None
         job = inspection.unassigned_jobs.popleft()
         asyncio.get_running_loop().call_later(LEASE_SECONDS, self._end_lease, inspection, job)
@@ -145,3 +156,11 @@ class Expander:
             self._awaited.remove(inspection)
         if inspection.error:
             raise inspection.error
+        inspection.is_local = True
+        # A refusal is permanent and blames the sender, so it must not depend on a worker machine's result.
+        if inspection.has_remote_results and inspection.find_refusal():
+            logger.warning(
+                "repeating a failed inspection without worker machines", extra={"member": inspection.member}
+            )
+            inspection.discard_results()
+            await self.complete_inspection(inspection)
