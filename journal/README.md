@@ -138,6 +138,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2750 All noise is the client's](2750-noise-in-the-client.md) | The client finds a grid around the plan's momentum itself, and no two sums have the same noise. | Holds |
 | [2751 Two holes in the near-copy check](2751-two-holes-in-the-near-copy-check.md) | A restored home allows for a stored update's noise and rounding. A missing parent exempts nothing. | Holds |
 | [2752 Round 1 stays coarse](2752-round-1-stays-coarse.md) | The rounding costs part of one round's progress. Each of four remedies costs more elsewhere. | Holds |
+| [2753 A near copy off the grid](2753-a-near-copy-off-the-grid.md) | A restored home ignores the direction of each noise that a stored update can have. | Holds |
 | [2670 A second reading of the changed tests](2670-a-second-reading-of-the-tests.md) | The benchmark's 16-bit check had become too loose, and 19 of 49 removed rules failed no test. All but one have a test now. | Holds |
 | [2790 The final tables of release 0.4](2790-final-tables-of-release-0-4.md) | Where the time of the released code goes, on separate machines and on one. | Holds |
 | [2500 An archive for old shards](2500-an-archive-for-old-shards.md) | A file is deleted after a verified read-back. An outage is no damage, and a half-full disk moves shards sooner. | Holds |

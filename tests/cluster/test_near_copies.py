@@ -74,6 +74,40 @@ def test_restored_home_refuses_a_near_copy_of_a_dithered_update(create_cluster, 
         )
 
 
+@pytest.mark.parametrize("momentum", [0.0, 0.8])
+@pytest.mark.parametrize("training", ["sign_step", "bfloat16", "float16", "bfloat16_change"])
+def test_restored_home_refuses_a_near_copy_that_is_off_the_grid(create_cluster, tmp_path, training, momentum):
+    """The stored update's noise exceeds the radius. The copy gets none, and a key is rotated in between."""
+    values = np.random.default_rng(0).uniform(0.6, 0.9, (64, 128)).astype(np.float32)
+    save_file({"weight": values}, path := tmp_path / "model-0.safetensors")
+    cluster = create_cluster(model=path, plan={"momentum": momentum}, aggregation={"privacy": "masked"})
+    previous, parent = cluster.get_client().get_model(), cluster.run_round()
+    start = add_momentum(parent.tensors, previous.tensors, momentum)["weight"]
+    dtype, unit = (np.float16, 2.0**-11) if training == "float16" else (get_dtype("bfloat16"), 2.0**-8)
+
+    def create_update(seed, deviation=0.0, scale=1.0):
+        generator, rounded = np.random.default_rng(seed), start.astype(dtype).astype(np.float32)
+        if training == "sign_step":
+            change = unit * generator.choice([-1, 1], start.shape)
+        else:
+            change = unit * generator.choice([-2, -1, 0, 1, 2], start.shape, p=[0.1, 0.2, 0.4, 0.2, 0.1])
+        change += deviation * change.std() * generator.standard_normal(start.shape)
+        return {"weight": ((rounded if training.endswith("16") else start) + scale * change).astype("f4")}
+
+    client = cluster.get_client(MEMBER)
+    client.submit_update(create_update(1), parent=parent, timeout=TIMEOUT)
+    cluster.run_round(cluster.members[1:])
+    assert measure_noise(client, 2, create_update(1)).std() > 0.2 * unit
+    cluster.run_cli("keys", "rotate", "decryption", home=MEMBER)
+    execute_proposal(cluster, "--rollback", 1)
+    cluster.delete_from_home(MEMBER, "training")
+    for deviation, scale in [(0.03, 1.0), (0.07, 1.0), (0.03, 1.1)]:
+        assert_refused(cluster.get_client(MEMBER), create_update(1, deviation, scale), parent)
+        cluster.delete_from_home(MEMBER, "training")
+    client = cluster.get_client(MEMBER)
+    assert client.submit_update(create_update(1, 0.3), parent=parent, timeout=TIMEOUT).round_number == 4
+
+
 def test_restored_home_refuses_a_near_copy_of_a_coarsely_rounded_update(create_cluster, tmp_path, caplog):
     cluster = create_cluster(aggregation={"privacy": "masked", "initial_bound": 2**24 * 1e-3})
     home, client = copy_home(cluster.get_home(MEMBER), tmp_path / "home"), cluster.get_client(MEMBER)

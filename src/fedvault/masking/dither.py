@@ -26,6 +26,8 @@ _MAX_SIGN_SAMPLES = 2**16
 MIN_OFFSET_CHANGES = 8
 # The width of a sign update's noise, as a fraction of each change.
 SIGN_NOISE_WIDTH = 1.0
+# A near copy of a sign update has almost all of its steps below this multiple of its median step.
+MAX_COPIED_STEP_RATIO = 1.5
 
 
 def _round_values(values: NDArray[np.float32], missing_bits: int) -> NDArray[np.float32]:
@@ -64,6 +66,12 @@ def _count_missing_bits(samples: NDArray[np.float32], parent: NDArray[np.float32
     return FLOAT16_BITS if (masks % 2**BFLOAT16_BITS).any() else BFLOAT16_BITS
 
 
+def _compute_median_step(magnitudes: NDArray[np.float64]) -> tuple[float, float]:
+    """Return the median of `magnitudes`, weighted by their squares, and the sum of those squares."""
+    sums = np.square(ordered := np.sort(magnitudes, axis=None)).cumsum()
+    return ordered[np.argmax(sums >= sums[-1] / 2)], sums[-1]
+
+
 def _find_sign_step(samples: NDArray[np.float32], changes: NDArray[np.float32], missing_bits: int) -> float:
     """Return the learning rate if `changes` are those of Adam's first step, and else 0."""
     if not len(indexes := np.flatnonzero(changes)):
@@ -71,13 +79,12 @@ def _find_sign_step(samples: NDArray[np.float32], changes: NDArray[np.float32], 
     indexes = indexes[:: len(indexes) // _MAX_SIGN_SAMPLES + 1]
     samples, changes = samples.ravel()[indexes], changes.ravel()[indexes]
     magnitudes = np.abs(changes, dtype=np.float64)
-    sums = np.square(ordered := np.sort(magnitudes)).cumsum()
-    step = ordered[np.argmax(sums >= sums[-1] / 2)]
+    step, total = _compute_median_step(magnitudes)
     units = _compute_units(samples, missing_bits) if missing_bits else 0
     tolerance = np.minimum(SIGN_TOLERANCE * step + units, MAX_SIGN_TOLERANCE * step)
     steps = changes[np.abs(magnitudes - step) <= tolerance]
     has_both_signs = len(steps) >= SAMPLE_ELEMENTS and steps.min() < 0 < steps.max()
-    return float(step) if has_both_signs and 2 * np.square(steps, dtype=np.float64).sum() >= sums[-1] else 0.0
+    return float(step) if has_both_signs and 2 * np.square(steps, dtype=np.float64).sum() >= total else 0.0
 
 
 def _restore_training(
@@ -154,6 +161,33 @@ class _Grid:
         return widths
 
 
+def _generate_noise(key: bytes, start: int, count: int) -> NDArray[np.float32]:
+    """Return the noise of width 1 for `count` elements from the index `start`."""
+    noise = np.frombuffer(blake3(key=key).digest(2 * count, seek=2 * start), "<i2") * np.float32(2.0**-16)
+    return np.asarray(noise, np.float32)
+
+
+@dataclass(frozen=True, slots=True)
+class _AssumedNoise:
+    """The noise of an update that is on `grid`, and from which `update` differs slightly."""
+
+    update: ElementReader
+    key: bytes
+    statistics: Sequence[range]
+    grid: _Grid
+
+    def __len__(self) -> int:
+        return len(self.update)
+
+    def __getitem__(self, elements: slice, /) -> NDArray[np.float32]:
+        values, start = self.update[elements].astype(np.float32), elements.indices(len(self))[0]
+        with np.errstate(all="ignore"):
+            if self.grid.missing_bits:
+                values = _round_values(values, self.grid.missing_bits)
+            widths = self.grid.compute_widths(values, start, self.statistics)
+            return _generate_noise(self.key, start, len(values)) * widths
+
+
 @dataclass(frozen=True, slots=True)
 class _DitheredElements:
     """The noise of each value, relative to its width, depends only on `key` and its index."""
@@ -168,12 +202,20 @@ class _DitheredElements:
 
     def __getitem__(self, elements: slice, /) -> NDArray[np.float32]:
         values, start = self.update[elements].astype(np.float32), elements.indices(len(self))[0]
-        stream = blake3(key=self.key).digest(2 * len(values), seek=2 * start)
-        noise = np.frombuffer(stream, "<i2") * np.float32(2.0**-16)
+        noise = _generate_noise(self.key, start, len(values))
         with np.errstate(all="ignore"):
             widths = (grid.compute_widths(values, start, self.statistics) for grid in self.grids)
             values += np.multiply(noise, reduce(np.maximum, widths), noise)
         return values
+
+
+def _select_stride(update: ElementReader) -> int:
+    return ROW_ELEMENTS if len(update) > _BLOCK_ELEMENTS else SAMPLE_ELEMENTS
+
+
+def _clear_statistics(changes: NDArray[np.float32], stride: int, statistics: Sequence[range]) -> None:
+    for item in statistics:
+        changes[item.start // stride : (item.stop - 1) // stride + 1] = 0
 
 
 def _infer_grid(
@@ -183,9 +225,7 @@ def _infer_grid(
     with np.errstate(all="ignore"):
         missing_bits = _count_missing_bits(samples, origin_samples)
         offset_bits = _count_offset_bits(samples, origin_samples)
-        changes = samples - origin_samples
-        for item in statistics:
-            changes[item.start // stride : (item.stop - 1) // stride + 1] = 0
+        _clear_statistics(changes := samples - origin_samples, stride, statistics)
         sign_step = _find_sign_step(samples, changes, missing_bits or offset_bits)
     return _Grid(origin, missing_bits, sign_step, offset_bits)
 
@@ -203,13 +243,34 @@ def dither_update(
     `statistics` are the indexes of running statistics, which no optimizer changes. Training has started from
     `parent` or from `start`, which has the plan's momentum.
     """
-    stride = ROW_ELEMENTS if len(update) > _BLOCK_ELEMENTS else SAMPLE_ELEMENTS
+    stride = _select_stride(update)
     grids = [_infer_grid(samples := _read_samples(update, stride), parent, stride, statistics)]
     if start is not None:
         # The parent's grid covers the 16-bit values, and leaves those without noise that equal its own.
         grids.append(replace(_infer_grid(samples, start, stride, statistics), missing_bits=0))
     grids = [grid for grid in grids if grid.missing_bits or grid.sign_step or grid.offset_bits]
     return _DitheredElements(update, key, statistics, grids) if grids else update
+
+
+def list_possible_noises(
+    update: ElementReader,
+    parent: ElementReader,
+    key: bytes,
+    statistics: Sequence[range] = (),
+    start: ElementReader | None = None,
+) -> list[ElementReader]:
+    """Return about the noise that `dither_update` would add for each kind of grid, if `update` were on it.
+
+    A near copy of an update on a grid need not be on that grid itself (journal/2753).
+    """
+    samples, grids = _read_samples(update, stride := _select_stride(update)), list[_Grid]()
+    for origin in [parent] if start is None else [parent, start]:
+        with np.errstate(all="ignore"):
+            _clear_statistics(changes := samples - _read_samples(origin, stride), stride, statistics)
+            max_step = MAX_COPIED_STEP_RATIO * float(_compute_median_step(np.abs(changes, dtype="f8"))[0])
+        grids.append(_Grid(origin, 0, max_step / (1 + MAX_SIGN_TOLERANCE), 0))
+        grids += [_Grid(origin, bit_count, 0.0, 0) for bit_count in (BFLOAT16_BITS, FLOAT16_BITS)]
+    return [_AssumedNoise(update, key, statistics, grid) for grid in grids]
 
 
 def describe_noise(elements: ElementReader) -> str | None:

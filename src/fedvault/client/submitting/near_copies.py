@@ -12,7 +12,7 @@ have requested a certificate for it that the ledger lacks.
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from itertools import product
 from typing import TYPE_CHECKING, TypeAlias
 
@@ -263,18 +263,26 @@ class NearCopyCheck:
         return directions
 
     async def _compare_changes(
-        self, entry: SketchEntry, earlier: SketchEntry, earlier_parent: bytes | None = None
+        self,
+        entry: SketchEntry,
+        earlier: SketchEntry,
+        earlier_parent: bytes | None = None,
+        noises: Sequence[bytes] = (),
     ) -> type[NearCopyError] | None:
-        """By default, both have one parent. A multiple of a change cancels in a multiple of its sum."""
+        """By default, both have one parent. A multiple of a change cancels in a multiple of its sum.
+
+        `noises` are the sketches of further directions that do not count.
+        """
         from fedvault.client.submitting.sketches import compare_changes, subtract_sketches
 
         parent = await self._get_parent_sketch()
         if self._public_directions is None:
             self._public_directions = await self._compute_public_directions()
+        momenta = self._list_momentum_directions(entry.round_id, earlier.round_id)
         distance, sine = compare_changes(
             subtract_sketches(entry.sketch, parent),
             subtract_sketches(earlier.sketch, earlier_parent or parent),
-            [*self._list_momentum_directions(entry.round_id, earlier.round_id), *self._public_directions],
+            [*momenta, *self._public_directions, *noises],
         )
         if await self._is_within_radius(distance):
             return NearCopyError
@@ -282,22 +290,24 @@ class NearCopyCheck:
             ScaledCopyError if self._involves_masks(earlier) and await self._is_within_radius(sine) else None
         )
 
-    async def _list_stored_sketches(self, earlier: SketchEntry) -> list[bytes]:
+    async def _list_stored_sketches(self, earlier: SketchEntry) -> tuple[list[bytes], list[bytes]]:
         """If `earlier` was unmasked from the store, return sketches of the update as it would be stored.
 
         They have that round's noise, from each of the home's secrets, and this round's rounding: only the
-        errors of equal steps cancel in the difference of two sums.
+        errors of equal steps cancel in the difference of two sums. The second list has the sketches of each
+        noise that `earlier` can have if the update is a near copy that is on no grid itself.
         """
         requests = self._privacy_log.list_requests(earlier.fingerprint)
         if not (contexts := {item.context for item in requests if item.fingerprint == earlier.fingerprint}):
-            return []
+            return [], []
         from fedvault.adapters.payload_elements import locate_statistics
         from fedvault.client.submitting.sketches import RoundedElements
-        from fedvault.masking.dither import dither_update
+        from fedvault.masking.dither import dither_update, list_possible_noises
         from fedvault.masking.seeds import derive_dither_key
 
         session, update = self._session, self._get_update_elements()
         parent, start, sketches = await self._read_parent_elements(), await self._read_start_elements(), []
+        noises: list[bytes] = []
         for secret, context in product(session.home.load_secrets("decryption"), contexts):
             arguments = derive_dither_key(secret, context), locate_statistics(session.definition.spec), start
             elements = dithered = await asyncio.to_thread(dither_update, update, parent, *arguments)
@@ -307,17 +317,18 @@ class NearCopyCheck:
                 )
                 elements = RoundedElements(dithered, parent, multiplier)
             sketches.append(await asyncio.to_thread(self._compute_sketch, elements))
-            if dithered is update:
-                break
-        return sketches
+            for noise in await asyncio.to_thread(list_possible_noises, update, parent, *arguments):
+                noises.append(await asyncio.to_thread(self._compute_sketch, noise))
+        return sketches, noises
 
     async def _compare_on_parent(
         self, entry: SketchEntry, earlier: SketchEntry
     ) -> type[NearCopyError] | None:
-        for sketch in [entry.sketch, *await self._list_stored_sketches(earlier)]:
+        sketches, noises = await self._list_stored_sketches(earlier)
+        for sketch in [entry.sketch, *sketches]:
             if error_type := await self._compare_changes(entry._replace(sketch=sketch), earlier):
                 return error_type
-        return None
+        return await self._compare_changes(entry, earlier, noises=noises) if noises else None
 
     async def _compare_values(self, entry: SketchEntry, earlier: SketchEntry) -> type[NearCopyError] | None:
         """For another parent. The aggregators of two plaintext rounds read both updates anyway."""
