@@ -145,6 +145,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2501 A false outage of an archive](2501-a-false-outage-of-an-archive.md) | The grace period starts with a failed challenge, and covers only earlier blobs for which the node blames its archive. | Holds; 2760 ends the repairers' wait |
 | [2760 A lost node is always repaired](2760-a-lost-node-is-always-repaired.md) | A claimed outage delays no repair after its day. Shards that pass through a disk use the repair reserve. MinIO's full disk is named. | Holds |
 | [2600 Where the fixed costs go](2600-where-the-fixed-costs-go.md) | A filter in memory proves ledger keys absent. Messages and signature checks keep both CPU goals out of reach. Slow links no longer stalled a burst. | Holds |
+| [2720 A new user's checks of 0.4](2720-checks-of-the-release.md) | The demo lengthens its aggregators' timeouts on few cores. The installations, fixtures and upgrade steps were checked. | Holds |
 | [2740 What a burst writes](2740-what-a-burst-writes.md) | The outbox's sync doubles a burst's disk time on one machine, and stays. The long stalls were not reproduced. | Holds |
 | [2741 A round of 2 GB with the defaults](2741-a-round-of-2-gb-with-the-defaults.md) | All processes need 6.1 GB together, and each aggregator 18 GB of files. | Holds |
 
