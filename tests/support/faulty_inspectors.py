@@ -90,17 +90,19 @@ def stall_until_cancelled():
 
 
 def start_no_local_job():
-    """Leave every job to the worker machines."""
+    """Leave every job to the worker machines, except for the repetition that precedes a refusal."""
+    local_expander = Expander.__new__(Expander)
 
     @wrap_method(Expander, "__init__")
     def omit_workers(original, expander, workers):
         original(expander, [])
+        original(local_expander, workers)
         expander.workers = workers
 
     @wrap_method(Expander, "complete_inspection")
-    def record_inspection(original, *arguments):
+    def record_inspection(original, expander, inspection):
         record_fault()
-        return original(*arguments)
+        return original(local_expander if inspection.is_local else expander, inspection)
 
 
 def delay_syncs():
