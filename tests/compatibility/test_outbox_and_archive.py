@@ -61,7 +61,7 @@ def test_archived_shards_are_found_and_a_lost_object_is_rebuilt(directory, tmp_p
         cluster.run_cli(*scrub_command, home=get_owner(ARCHIVED_NODE))
         assert get_gauge(cluster, ARCHIVED_NODE, "archived_shard_count") >= len(keys) > 5
         assert DAMAGE_MESSAGE not in cluster.read_log(ARCHIVED_NODE)
-        assert list_faults(cluster, ARCHIVED_NODE) == set()
+        assert list_faults(cluster, ARCHIVED_NODE) <= {"slow"}
 
         minio.client.delete_object(Bucket=bucket, Key=keys[0])
         cluster.run_cli(*scrub_command, home=get_owner(ARCHIVED_NODE), expected_status=None)

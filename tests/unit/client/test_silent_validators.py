@@ -123,7 +123,7 @@ async def time_query(pool):
                 return read_loop_time() - start_time, len(pool.asked)
 
 
-@pytest.mark.parametrize(("paused_count", "expected_count"), [(0, 15), (10, 29), (13, 29)])
+@pytest.mark.parametrize(("paused_count", "expected_count"), [(0, 15), (8, 29), (10, 29), (13, 29)])
 def test_query_adds_validators_if_most_of_the_previous_ones_pause(paused_count, expected_count):
     async def run():
         pool = PausedValidators(())
