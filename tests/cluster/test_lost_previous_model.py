@@ -5,12 +5,12 @@ from contextlib import closing
 from unittest import mock
 
 from fedvault.integrations.participant import Participant
-from tests.cluster.harness import TIMEOUT
+from tests.cluster.harness import TIMEOUT, wait_until
 from tests.support.interrupted_submissions import submit_until_uploaded
 from tests.support.storage import delete_round_shards
 
 
-def test_integration_with_an_unfinished_update_continues_once_the_others_end_the_round(create_cluster):
+def test_integration_with_an_unfinished_update_continues_in_the_next_round(create_cluster, caplog):
     """That update cannot be masked again without model 1, so it must not become an input."""
     cluster = create_cluster(plan={"momentum": 0.8}, rounds={"deadline_seconds": 5})
     member, *others = cluster.members
@@ -31,6 +31,8 @@ def test_integration_with_an_unfinished_update_continues_once_the_others_end_the
         mock.patch("fedvault.integrations.participant.MOMENTUM_TIMEOUT_SECONDS", 2),
         ThreadPoolExecutor(len(cluster.members)) as executor,
     ):
-        models = list(executor.map(run_participant, cluster.members))
+        waiting = executor.submit(run_participant, member)
+        wait_until(lambda: "retrying: cannot read model 1" in caplog.text or waiting.done())
+        models = [*executor.map(run_participant, others), waiting.result()]
     assert {model.round_number for model in models} == {3}
     assert [item.member for item in models[0].manifest.inputs] == others
