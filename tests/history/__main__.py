@@ -53,6 +53,9 @@ def main():
 @click.option("--lying-members", "lying_member_count", default=0, help="Members that lie; the others govern.")
 @click.option("--members-aggregate", is_flag=True, help='Set aggregators = "members".')
 @click.option("--masked", "is_masked", is_flag=True, help="Mask the rounds, with three inspectors.")
+@click.option(
+    "--delta-bits", type=int, help="With --masked: 8 or 16. The default depends on the model's size."
+)
 @click.option("--second-task", "has_second_task", is_flag=True, help="Also load and check another task.")
 @click.option("--audit-watch", "has_audit_watch", is_flag=True, help="Also run the continuous audit.")
 @click.option("--erasure", "allows_erasure", is_flag=True, help="With lying members: also erase updates.")

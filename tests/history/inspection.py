@@ -55,7 +55,9 @@ async def describe_masked_round(ledger, round_number):
     state = await get_round_state(ledger, await ledger.read_barrier(), round_number)
     config = (await ledger.get_config(state.config_digest)).for_task(ledger.task)
     weights = {name: config.weights[name] for name in config.trainers}
-    events = [("masked_round", {"round": round_number, "weights": weights})]
+    events = [
+        ("masked_round", {"round": round_number, "weights": weights, "delta_bits": config.rounds.delta_bits})
+    ]
     for entry in state.updates:
         masking = (await ledger.get_record(entry.ledger_index)).record.signed.statement.masking
         claims = {

@@ -54,9 +54,9 @@ class MaskedRounds:
 
     def __init__(self, reference, min_updates):
         self.reference, self.min_updates, self.decisions = reference, min_updates, {}
-        self.weights = {
-            event.arguments["round"]: event.arguments["weights"] for event in reference.select("masked_round")
-        }
+        pinned = [event.arguments for event in reference.select("masked_round")]
+        self.weights = {item["round"]: item["weights"] for item in pinned}
+        self.delta_bits = {item["round"]: item["delta_bits"] for item in pinned}
         for number in sorted(self.weights):
             if reference.get_index("decision", number) < math.inf:
                 self.decisions[number] = self._decide_round(number)
@@ -148,6 +148,7 @@ class MaskedRounds:
         if manifest["norms"] != self.decisions[number].norms:
             yield f"the norms are {manifest['norms']}, expected {self.decisions[number].norms}"
         total, total_weight = np.zeros(len(parent)), 0
+        words, step = np.zeros(len(parent), np.int64), rules.compute_step(bounds, weights)
         for item in manifest["inputs"]:
             member, claims = item["member"], self.reference.maskings[number, item["member"]]
             delta = payloads.decode_elements(update_payloads[member]) - parent.astype(np.float64)
@@ -160,10 +161,15 @@ class MaskedRounds:
             if (item["weight"], item["clip_factor"]) != (weights[member], factor):
                 yield f"the input is {item}, expected weight={weights[member]} and clip_factor={factor}"
             total, total_weight = total + weights[member] * factor * delta, total_weight + weights[member]
+            words += np.rint(delta * (factor * weights[member] / step)).astype(np.int64)
+        mean, unit, delta_bits = total / total_weight, step / total_weight, self.delta_bits[number]
+        # The load's values are on no grid, so a client adds no noise, and the words determine every bit.
+        if count := np.count_nonzero(model != rules.compute_model(parent, words, unit, delta_bits)):
+            yield f"{count} values differ from the specified arithmetic with delta_bits={delta_bits}"
         # Each input's words and each code lose less than one unit. The rest is float32 rounding.
-        mean, unit = total / total_weight, rules.compute_step(bounds, weights) / total_weight
+        max_code = 2 ** (delta_bits - 1) - 1
         rounding = len(update_payloads) * unit
-        error = rounding + max(unit, (np.abs(mean).max() + rounding) / 32767) + np.abs(mean) * 2.0**-21
+        error = rounding + max(unit, (np.abs(mean).max() + rounding) / max_code) + np.abs(mean) * 2.0**-21
         expected = parent + mean
         if not (np.abs(model - expected) <= error + np.abs(expected) * 2.0**-23).all():
             yield f"the model differs from the float64 mean by {np.abs(model - expected).max()}"

@@ -73,6 +73,7 @@ class Scenario:
     unsynced_roles: tuple[str, ...] = ()
     has_lifecycle: bool = False
     is_masked: bool = False
+    delta_bits: int | None = None
 
     @property
     def needs_volumes(self):
@@ -89,6 +90,7 @@ class Scenario:
         }
         # The weights are random, so some seeds expose a masked update.
         masked = MASKED | {"inspectors": INSPECTORS, "accept_exposed_updates": True}
+        masked |= {"delta_bits": self.delta_bits} if self.delta_bits else {}
         settings["aggregation"] |= masked if self.is_masked else {"privacy": "plaintext"}
         if not self.lying_member_count:
             return settings

@@ -61,6 +61,19 @@ def shift_one_element(history):
     change_payload(history, fingerprint, lambda values: values + np.eye(1, len(values), 7, "<f4")[0] * 1e-6)
 
 
+def shift_one_bit(history):
+    def shift(values):
+        values.view("<u4")[7] ^= 1
+        return values
+
+    change_payload(history, history.get_final_round(4)["model"]["fingerprint"], shift)
+
+
+def pin_other_delta_bits(history):
+    pinned = history.find("masked_round", round=4).arguments
+    pinned["delta_bits"] = {8: 16, 16: 8}[pinned["delta_bits"]]
+
+
 def sum_another_update(history):
     history.payloads[get_claims(history)["adapter"]] = history.payloads[
         get_claims(history, "member-02")["adapter"]
@@ -104,6 +117,8 @@ def store_unmasked_words(history):
 
 CORRUPTIONS = {
     shift_one_element: ("models", "differs from the float64 mean"),
+    shift_one_bit: ("models", "1 values differ from the specified arithmetic"),
+    pin_other_delta_bits: ("models", "differ from the specified arithmetic"),
     sum_another_update: ("models", "differs from the float64 mean"),
     understate_norm: ("models", "declares norm"),
     skip_clipping: ("models", "and clip_factor="),
@@ -115,17 +130,20 @@ CORRUPTIONS = {
 }
 
 
-def test_each_corruption_of_a_masked_history_fails_its_check(create_cluster, tmp_path):
-    directory = tmp_path / "history"
+@pytest.mark.parametrize("delta_bits", [8, 16])
+def test_each_corruption_of_a_masked_history_fails_its_check(create_cluster, tmp_path, delta_bits):
+    directory, layout = tmp_path / "history", write_layout(tmp_path / "layout.json")
     record_session(
-        create_cluster(5, layout=write_layout(tmp_path / "layout.json"), aggregation=MASKED), directory
+        create_cluster(5, layout=layout, aggregation=MASKED | {"delta_bits": delta_bits}), directory
     )
     events = assert_promises_hold(directory)
     store = {path.name: path.read_bytes() for path in (directory / "payloads").iterdir()}
     assert History(events, store).get_final_round(1)["excluded"] == [
         {"member": OUTLIER, "reason": "over_bound"}
     ]
-    for corrupt, (check_name, expected) in CORRUPTIONS.items():
+    # That shift is within the rounding of 8 bits, so only the exact comparison finds it.
+    overrides = {shift_one_element: CORRUPTIONS[shift_one_bit]} if delta_bits == 8 else {}
+    for corrupt, (check_name, expected) in (CORRUPTIONS | overrides).items():
         history = History(copy.deepcopy(events), dict(store))
         corrupt(history)
         violations = check_history(history.events, history.payloads)[check_name]
