@@ -130,6 +130,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2661 The large consortium, by change](2661-the-large-consortium-by-change.md) | Its burst fell from 216 to about 120 s, and the servers' links are now the limit. Also the main job's tables. | Holds |
 | [2730 Paused validators](2730-paused-validators.md) | They delayed each call of their own members by 0.75 s or more. An echo now finds them, and consensus adds at most 1.1 s. | Holds |
 | [2662 The history checker with 40 masked members](2662-the-history-checker-with-40-masked-members.md) | It passes, after a fix of its adapter tags. | Holds |
+| [2710 The history checker with new seeds](2710-the-history-checker-with-new-seeds.md) | Ten of 11 seeds passed, and one found a bug in the checker. It now has false masks and compares models bit for bit. | Holds |
 | [2700 The promises on separate machines](2700-promises-of-masked-rounds-on-separate-machines.md) | They held for 40 masked members with 60 MB, gateways and archives, under faults of whole machines. It lists what was not checked. | Holds |
 | [2625 Keyed adapter fingerprints](2625-keyed-adapter-fingerprints.md) | Statements and queries have a keyed hash of a masked adapter, so the ledger confirms no guess. | Holds |
 | [2626 Recoveries with absent validators](2626-recoveries-with-absent-validators.md) | Ordinary restarts count toward the end of a masked round, so absent validators cannot keep it open. | Superseded by [2627](2627-every-validator-reports-a-recovery.md) |
