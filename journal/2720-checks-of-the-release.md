@@ -41,7 +41,7 @@ The bundle had 39 masked inputs, none correlated with its update, and verified w
 | Check | Cores | Result |
 | --- | --- | --- |
 | `make demo ARGS="--members 4"` | 2, shared | Passed in 120 s with the installation |
-| `make test-quick`, 2,084 tests | 4 | Passed twice, in 42 and 38 s. On 2 cores pytest took 89 s |
+| `make test-quick`, 2,084 tests | 4 | Passed in 42 and 38 s in an installed clone. In a new one at bbf92b1f, pytest took 62 s, after 46 s of installation. On 2 cores it took 89 s |
 | The `sh` blocks of the README's quick start, under `bash -e` | 2, shared | Passed in 152 s with the installation |
 | Those of `docs/tutorial.md` | 2, shared | Passed in 164 s |
 | `pip wheel`, then `fedvault demo --rounds 1` with 40 members, outside the clone and on a disk | 2 | Passed in 514 s |
