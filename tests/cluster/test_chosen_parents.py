@@ -53,7 +53,8 @@ def certify_wrong_model(cluster, behavior):
     with run_faulty(cluster, behavior, cluster.list_names("aggregator")):
         current.submit_updates()
         current.close()
-        current.auditor.wait_for_model(current.number, TIMEOUT)
+        # A read of the model could hedge to an invalid parity shard, and would then fail.
+        wait_until(lambda: current.auditor.get_round(current.number).model)
 
 
 def assert_parent_is_refused(cluster):

@@ -64,8 +64,11 @@ class Task:
         )
         self.client = cluster.get_client(MEMBER, self.name)
 
-    def run_rounds(self, train, monkeypatch, round_count=2):
-        """Return the last model, after checking that each one equals the first member's update."""
+    def run_rounds(self, train, monkeypatch, round_count=2, is_16_bit_training=False):
+        """Return the last model, after checking that each one equals the first member's update.
+
+        With `is_16_bit_training`, an update is a 16-bit change of a start that can have more bits.
+        """
         submit_update, updates = Client.submit_update, []
         # Only the Flower client makes a single step of a fresh Adam.
         is_sign_update = getattr(train, "func", None) is run_flower
@@ -82,7 +85,7 @@ class Task:
         for number, update in enumerate(updates, 1):
             model = self.client.get_model(number)
             if model.manifest.privacy == "masked":
-                update = self._average_dithered_inputs(number, update, is_sign_update)
+                update = self._average_dithered_inputs(number, update, is_sign_update, is_16_bit_training)
             for name, values in update.items():
                 # A statistic's scale multiplies its rounding error.
                 tolerance = 1e-2 if ".running_" in name else 1e-4
@@ -91,7 +94,7 @@ class Task:
                 )
         return model
 
-    def _average_dithered_inputs(self, number, update, is_sign_update):
+    def _average_dithered_inputs(self, number, update, is_sign_update, is_16_bit_training):
         """An input has unbiased noise of up to half a unit of 16 bits, or half of a sign update's change."""
         parent = self.client.get_model(number - 1).checkpoint_tensors
         clients = (self.cluster.get_client(member, self.name) for member in self.cluster.members)
@@ -99,7 +102,7 @@ class Task:
         products = np.zeros(2)
         for name, values in update.items():
             values = values.astype(np.float32)
-            is_16_bit = not (values.view(np.uint32) % 2**13).any()
+            is_16_bit = is_16_bit_training or not (values.view(np.uint32) % 2**13).any()
             change = values - parent[name]
             noise = np.maximum(is_sign_update * np.abs(change) / 2, is_16_bit * 2**-8 * np.abs(values))
             tolerance = 1e-4 * np.abs(values) + (1e-2 if ".running_" in name else 1e-4 + noise)
@@ -167,7 +170,8 @@ def test_trainer_trains_a_sharded_checkpoint_with_tied_weights(
     task = Task(cluster, tmp_path / "model-0", options=("--set", "plan.momentum", "0.5"))
     model = create_llama(dtype)
     trained = torch.compile(model, backend="eager") if is_compiled else model
-    task.run_rounds(partial(run_trainer, trained, tmp_path), monkeypatch).save(tmp_path / "global")
+    train = partial(run_trainer, trained, tmp_path)
+    task.run_rounds(train, monkeypatch, is_16_bit_training=dtype == torch.bfloat16).save(tmp_path / "global")
     loaded = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "global")
     assert loaded.dtype == dtype and loaded.lm_head.weight is loaded.model.embed_tokens.weight
     assert all(torch.equal(values, model.state_dict()[name]) for name, values in loaded.state_dict().items())
