@@ -19,10 +19,15 @@ ROLES = ["auditor", "member", "member", "member", "member", "trainer"]
 
 
 @pytest.fixture
-def run_hosts(pytestconfig):
+def roles():
+    return ROLES
+
+
+@pytest.fixture
+def run_hosts(pytestconfig, roles):
     def run_host(name, index, arguments):
-        command = [sys.executable, "-m", f"benchmarks.distributed.{name}", "--role", ROLES[index]]
-        command += ["--hosts", ",".join([HOST] * len(ROLES)), "--index", index, "--listen-host", HOST]
+        command = [sys.executable, "-m", f"benchmarks.distributed.{name}", "--role", roles[index]]
+        command += ["--hosts", ",".join([HOST] * len(roles)), "--index", index, "--listen-host", HOST]
         command += ["--base-port", base_port, "--timeout", TIMEOUT, *arguments]
         return subprocess.run(
             list(map(str, command)),
@@ -32,9 +37,9 @@ def run_hosts(pytestconfig):
             timeout=4 * TIMEOUT,
         )
 
-    with reserve_ports(1 + 6 * len(ROLES)) as base_port, ThreadPoolExecutor(len(ROLES)) as executor:
+    with reserve_ports(1 + 6 * len(roles)) as base_port, ThreadPoolExecutor(len(roles)) as executor:
         yield lambda name, get_arguments: list(
-            executor.map(lambda index: run_host(name, index, get_arguments(index)), range(len(ROLES)))
+            executor.map(lambda index: run_host(name, index, get_arguments(index)), range(len(roles)))
         )
 
 
@@ -67,14 +72,16 @@ def test_separate_hosts_run_checked_rounds_with_realistic_traffic(run_rounds, tm
     assert not list(tmp_path.glob("host-*/*"))
 
 
+@pytest.mark.parametrize("roles", [["auditor", *["member"] * 7]])
 def test_paused_leader_resumes_before_the_next_round(run_rounds, tmp_path):
-    faults = [item for number in (2, 3) for item in ("--fault", number, "STOP", -60, "leader")]
-    hosts = run_rounds(lambda index: [*faults, 0, "0.5x2@2"])
+    """During a view change two hosts can each find a leader, and 7 validators tolerate that."""
+    faults = [item for number in (2, 3, 4, 5) for item in ("--fault", number, "STOP", -60, "leader")]
+    hosts = run_rounds(lambda index: [*faults, 0, "0.5x4@2"])
     assert [(host.returncode, host.stderr) for host in hosts if host.returncode] == []
     results = list(map(json.loads, (tmp_path / "output/rounds.jsonl").read_text().splitlines()))
     names = [[name for host in item["hosts"] for name in host["failed_servers"]] for item in results]
-    assert names[0] == [] and all(name.endswith("-validator") for name in names[1] + names[2])
-    assert names[1] or names[2]
+    assert names[0] == [] and all(name.endswith("-validator") for item in names for name in item)
+    assert any(names)
 
 
 def test_masked_rounds_have_an_inspector_on_its_own_host(run_rounds, tmp_path):
