@@ -55,3 +55,13 @@ production's timeouts. Every timer of a round's coordinator uses the scaled cloc
 | A node that restores an empty disk must not be declared lost | A known issue ([2640](2640-a-node-that-loses-many-shards.md)), which has no test. With `lost_after_seconds` at 15, the node was declared after 48 s, and returned 13 s later. An earlier run had passed. |
 | Idle time after five idle rounds | A known issue. In this run, a member already missed round 3 of the set-up, which idles for 5 s of its 6 s deadline. |
 | A mapping with another `lora_alpha`, and a hook that restores weights | Deletions that 2210 confirmed. Its Flower case is refused. |
+
+## Three later changes of tests
+
+Another model, which wrote none of them, read these. The first two tests had failed in CI, and the product was right in both.
+
+| Change | Verdict |
+| --- | --- |
+| ebb7df55: `certify_wrong_model` waits for the certificate, instead of reading the model | Holds. Every aggregator lies there, and a read that used the invalid shard returned an error, as promise 2 allows. No assertion changed, and each test still reads that model later. |
+| ebb7df55: a `bfloat16` Trainer's update may get noise, although momentum gives its values more bits | Holds. That round had the tolerance of an update without noise, and now has the specified half unit, like round 1. The measured noise had a median of 0.24 units, against 0.25 in round 1 and 0.001 with `float32`, whose tolerance is unchanged. This test bounds the noise, and does not require it. |
+| 8d9ceeb0: the 0.4 fixture's archive may be `slow` | Holds. It drops only an assertion about time: a request of over 2 s. Every other fault, a report of damage or a missing shard still fails the test. |
