@@ -11,7 +11,7 @@ pytest.importorskip("peft")
 import numpy as np
 import torch
 
-from fedvault import Client
+from fedvault import Client, UnavailableError
 from fedvault.integrations.participant import Participant
 from fedvault.remote import inspectors
 from tests.cluster.harness import TIMEOUT
@@ -146,3 +146,29 @@ def test_script_trains_again_after_a_rollback(create_task, tmp_path, caplog, run
         run_script(task, tmp_path)
     assert_masked_inputs(task, {1: 0, 3: 0})
     assert is_restarted or "so the optimizer's state is cleared" in caplog.text
+
+
+def test_resume_without_the_previous_model_discards_training_that_has_momentum(
+    create_task, tmp_path, monkeypatch
+):
+    """The client could not find the grid of that training, so the update would lack its noise."""
+    task, get_model = (
+        create_task({"learning_rate": 1e-4}, steps=3, last_round=2, momentum=0.5),
+        Client.get_model,
+    )
+
+    def get_later_model(client, round_number=None, **options):
+        if round_number == 0:
+            raise UnavailableError("an outage")
+        return get_model(client, round_number, **options)
+
+    with task.run_responding_peers():
+        crashed, _ = create_trainer(task, tmp_path, save_strategy="steps", save_steps=4)
+        crashed.add_callback(training.CrashCallback())
+        with pytest.raises(training.CrashError):
+            crashed.train()
+        monkeypatch.setattr(Client, "get_model", get_later_model)
+        resumed, recorder = create_trainer(task, tmp_path)
+        resumed.train(resume_from_checkpoint=True)
+    assert_equal_tensors(recorder.adapters[0], task.client.get_model(1).tensors)
+    assert MEMBER in [item.member for item in task.client.get_model(2).manifest.inputs]

@@ -54,6 +54,10 @@ def _select_trained_tensors(model: Model) -> Tensors:
     return {name: values for name, values in model.checkpoint_tensors.items() if name not in kept_names}
 
 
+def _has_momentum(model: Model) -> bool:
+    return bool(model.plan.momentum) and not model.is_final and model.manifest.parent is not None
+
+
 def _compute_start_tensors(model: Model, previous: Model | None) -> Tensors:
     """The result depends only on `model` and its own parent, which no rollback to `model` abandons.
 
@@ -93,6 +97,9 @@ class Participant:
         self._replay_counts = Counter[int]()
         self._earlier_round = 0
         self.start_tensors: Tensors = {}
+        # Whether a masked update gets its noise only if it is trained from `start_tensors`, because the
+        # plan's momentum is unknown. Training that an earlier process has begun may have that momentum.
+        self.needs_new_training = False
         self.deadline = Deadline(self._read_round_time)
 
     def close(self) -> None:
@@ -137,6 +144,8 @@ class Participant:
         if previous is None:
             # An earlier process may have added momentum, so its update must be finished before this.
             self._share_previous_model(model, None)
+        is_masked = self._client.session.ledger.head.round_config.is_masked
+        self.needs_new_training = is_masked and previous is None and _has_momentum(model)
         self.start_tensors, self._parent = _compute_start_tensors(model, previous), model
         self.deadline.begin_round(model.next_round)
         return model
@@ -245,7 +254,7 @@ class Participant:
 
     def _find_previous_model(self, model: Model) -> Model | None:
         """Return the parent of `model`, or None if training starts without momentum."""
-        if model.is_final or not model.plan.momentum or model.manifest.parent is None:
+        if not _has_momentum(model):
             return None
         if self._parent and self._parent.fingerprint == model.manifest.parent:
             return self._parent

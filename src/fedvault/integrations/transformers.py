@@ -53,6 +53,7 @@ class _Parent:
     is_final: bool
     abandoned_round_count: int
     task_id: str
+    needs_new_training: bool
 
     @classmethod
     def from_model(cls, model: Model, participant: Participant) -> "_Parent":
@@ -66,6 +67,7 @@ class _Parent:
             model.is_final,
             participant.count_abandoned_rounds(),
             participant.task_id,
+            participant.needs_new_training,
         )
 
 
@@ -411,6 +413,9 @@ class FedvaultCallback(TrainerCallback):  # type: ignore[misc]
             _logger.warning(
                 "the resume has not restored the checkpoint's adapter, so its training is discarded"
             )
+        elif parent.needs_new_training and progress.step_count:
+            _logger.warning("the checkpoint may have the plan's momentum, so its training is discarded")
+            is_restored = False
         is_current = (
             progress.round_number == parent.round_number and progress.parent_fingerprint == parent.fingerprint
         )
