@@ -7,7 +7,7 @@ polls for at most one block per record, so each figure is the least of several r
 
 import os
 from contextlib import contextmanager
-from functools import partialmethod
+from functools import partial, partialmethod
 from pathlib import Path
 from unittest import mock
 
@@ -142,6 +142,8 @@ def start_benchmark(directory, privacy, member_count, create_group=UntimedMember
             ROUND_COUNT,
             TIMEOUT,
         ) as benchmark,
+        # The counts omit a server whose status is late, as on a busy machine.
+        mock.patch.object(control, "fetch_statuses", partial(control.fetch_statuses, timeout=TIMEOUT)),
     ):
         yield benchmark
 
