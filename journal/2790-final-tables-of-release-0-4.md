@@ -20,7 +20,7 @@ started, which is about when it is saved, and the servers returned after each ro
 | 12 validators paused | | 1.37, 2.11, 1.30 | 3.28, 3.89, 5.12 |
 | An inspector killed | | 1.02, 1.24, 1.44 | 2.81, 4.28, 3.56 |
 | A region's 7 members killed, with all 42 of their servers | | 2.69, 2.80, 2.29 | 5.10, 4.81, 4.05 |
-| Release 0.3 | OLD_BURSTS | OLD_CLOSES | OLD_LASTS |
+| Release 0.3 | 22.8, 23.7, 23.1 | 12.0, 11.2, 9.5 | 14.0, 16.2, 11.0 |
 | Goal | 10.35, which is 1.15 times `all_reduce` | 2.0, and 2 more with a fault | 4.5 |
 
 The burst is 1.16 times `all_reduce`, so it misses its goal by less than the reference's own spread. I stopped a second run of the reference, because I had started release 0.3 before it ended.
@@ -77,3 +77,11 @@ So resigning may cost more than it saves here. Spreading a resigned machine's sl
 
 `benchmarks.history year` wrote its 2.1 million certificates in 527 s, and I stopped it after 720 s, before its first figure. So the figures for a year of history are those of release 0.1 in [311](311-goals-and-single-runs.md), and the manual no longer has them.
 In three runs of `benchmarks.audit_replay` at 3710c0da, `audit verify` of a masked round took 3.7 times as long as hashing its inputs on one core, which was about 0.8 s, and `audit replay` 6.75 times.
+
+## Figures that the manual no longer has
+
+They are from code between releases 0.2 and 0.3, which was squashed into 00afda1, in plaintext, and from one or two rounds each.
+
+- On stock hosts with 0.1% loss, a burst took 29 s, and close-to-model 4.9 s. With 100 Mbit/s, an update was saved after 15 s, and the model came 7 s after the close.
+- On jumbo hosts, a burst of 300 trainers, of which 40 aggregated, took 34 s. With 1,000 it took 149 s, or 195 s if a server failed.
+- In `benchmarks.round_cases` with 16 members, 20 audit reads a second lengthened a burst by 4 and 10%.

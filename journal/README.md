@@ -142,7 +142,7 @@ not updated, so module names in them may be outdated. [The docs](../README.md) d
 | [2753 A near copy off the grid](2753-a-near-copy-off-the-grid.md) | A restored home ignores the direction of each noise that a stored update can have. | Holds |
 | [2670 A second reading of the changed tests](2670-a-second-reading-of-the-tests.md) | The benchmark's 16-bit check had become too loose, and 19 of 49 removed rules failed no test. All but one have a test now. | Holds |
 | [2780 A second reading of the last changes](2780-a-second-reading-of-the-last-changes.md) | Two cases are restored, and no other test is weaker. A masked submission with momentum now needs the previous model. | Holds |
-| [2790 The final tables of release 0.4](2790-final-tables-of-release-0-4.md) | Where the time of the released code goes, on separate machines and on one. | Holds |
+| [2790 The final tables of release 0.4](2790-final-tables-of-release-0-4.md) | On stock hosts, close-to-model is 1.7 s, and at most 1.1 s more with a fault. The bursts and the large consortium miss their goals. | Holds |
 | [2792 Release 0.4 on one machine](2792-release-0-4-on-one-machine.md) | A burst takes 2.2 times as long as in 0.3 when masked and 2.5 times in plaintext, or 1.8 and 0.9 times on a tmpfs. The disk causes the stalls, also those of 0.3. | Holds |
 | [2500 An archive for old shards](2500-an-archive-for-old-shards.md) | A file is deleted after a verified read-back. An outage is no damage, and a half-full disk moves shards sooner. | Holds |
 | [2501 A false outage of an archive](2501-a-false-outage-of-an-archive.md) | The grace period starts with a failed challenge, and covers only earlier blobs for which the node blames its archive. | Holds; 2760 ends the repairers' wait |
