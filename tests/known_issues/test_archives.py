@@ -1,6 +1,7 @@
 """Known issues of storage nodes that have an archive."""
 
 import os
+from contextlib import suppress
 from unittest import mock
 
 from fedvault.services.storage.archive.mover import EARLY_MOVE_USAGE
@@ -40,15 +41,23 @@ def test_nodes_on_one_filesystem_keep_half_of_it_for_an_outage(tmp_path):
 @requires_minio
 def test_long_outage_takes_no_room_on_other_disks_for_good(create_cluster, tmp_path):
     cluster = create_cluster(storage={"lost_after_seconds": 3}, start=False)
-    name = cluster.list_names("storage")[0]
+    name, *other_names = cluster.list_names("storage")
+
+    def count_other_shards():
+        return sum(get_gauge(cluster, item, "shard_count") for item in other_names)
+
     with run_minio(tmp_path) as minio:
         start_with_short_grace(cluster, name, minio.create_settings(minio.create_bucket()))
         run_until_archived(cluster, name)
-        shard_count = get_gauge(cluster, name, "shard_count")
+        # Without a round, only a move adds a shard to another node.
+        shard_count = count_other_shards()
         minio.kill()
         wait_until(lambda: "unreachable" in list_faults(cluster, name))
+        # The status can show full redundancy before the first move, so the outage lasts until one is seen.
+        with suppress(AssertionError):
+            wait_until(lambda: count_other_shards() > shard_count)
         wait_for_full_redundancy(cluster)
         minio.start()
         wait_until(lambda: "unreachable" not in list_faults(cluster, name))
-        if moved_count := shard_count - get_gauge(cluster, name, "shard_count"):
+        if (moved_count := count_other_shards() - shard_count) > 0:
             raise KnownIssueError(f"{moved_count} shards stay on the other disks")
