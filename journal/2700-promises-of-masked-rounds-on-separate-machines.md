@@ -13,8 +13,9 @@ A model that wrote none of the product listed the promises, ran the faults and c
 | Commit | Seeds | Calls | Updates | Models | Result |
 | --- | --- | --- | --- | --- | --- |
 | fb600535 | 27001, 27002 | 11,916 | 979 | 25, and model 0 | **No check failed.** It was run once, and has two [lesser findings](#findings). |
+| 86914b13 | 27003, 27004 | 11,676 | 1,138 | 29, and model 0 | **No check failed.** It was run once, [after the last fix](#the-second-run). |
 
-The counts below are that run's. It had 44 machines: 40 members with 4 cores in 6 regions, 3 inspectors, and an auditor with `audit watch`.
+The counts below are the first run's. Each had 44 machines: 40 members with 4 cores in 6 regions, 3 inspectors, and an auditor with `audit watch`.
 Links had 1 Gbit/s and round trips of 30 ms. Each member ran `serve all`, and had a weight from 3,000 to 9,000. Six trainers used two gateways
 in other regions. Eight members each had their own MinIO server, with `--archive-after 30s`.
 
@@ -80,7 +81,7 @@ Each of 15 edits of this run's record was reported:
 
 ## Findings
 
-Neither breaks a promise, and neither was fixed.
+Neither breaks a promise. 5f04911a has since fixed the first, and the second is a known issue.
 
 - **After a power loss, a node with an archive reports intact shards as damaged.** The eight members logged `a shard is damaged and will be repaired: ... is missing or truncated`
   267 times, each within seconds of such a restart. No other member did. All 267 were in their buckets at the end. By the code, the file's deletion outlives
@@ -88,7 +89,33 @@ Neither breaks a promise, and neither was fixed.
 - **A power loss can leave an abandoned upload on the disk.** Two nodes kept a 6 MB shard of an update that was never certified, also 7 minutes and another restart later.
   They logged that `another chain may have certified` it, although there was no recovery. By the code, the collector keeps a file whose sender it does not know, and that row is not synced either.
 
+## The second run
+
+Another model, which also wrote none of the product, compared the list above with the manual of 86914b13. The promises were only reworded. It repeated the run with the same
+faults, timing and checks, and new seeds. One check was stricter: the history checker's own comparison of a model now handles 8 bits, so it ran too.
+
+| Subject | Counts |
+| --- | --- |
+| Rounds | 14 had the default deadline, and 15 the short one. The draws emptied a third member, instead of an inspector for the second time. |
+| Promises 1, 2 and 7 | 1,306 replies `saved`; 2,837 reads of updates and 2,465 of models; 12,894 files and 3,458 objects. The 8 lost nodes had 456 files, and the corrupted bucket 436 objects. |
+| Promises 3, 4 and 6 | 41 conflicts, 9 records of evidence, 41 revocations before a close and 10 after, 2 exclusions as `over_bound`, and 4 refusals as `replay`. All 29 models were recomputed bit for bit, and all 30 bundles verified. |
+| Promise 5 | **Each split had only 1 new update,** so this run says less about it than the first. None of the 42 submissions that overlapped a split was saved in it, and saves resumed within 5.1 s. Without two inspectors, none of 40 new updates was saved. |
+| Promises 8 and 10 | No plaintext in 81 GB of disks, 21 GB of buckets or the logs. With 3,452 published seeds, no correlation exceeded 3.5 standard deviations. |
+| Gateways and timeouts | 167 updates went through gateways, with 2 addresses for each trainer. The longest overrun of a timeout was 0.22 s. |
+
+Two reads of a model timed out, and the auditor marked three rounds `incomplete`, during the outage of all eight archives and two regions' faults. It confirmed
+21 rounds and disputed none, and had not reached the others at the end. One of those reads named `no_quorum`, although the same client's other calls had a quorum.
+A timeout names the step that it interrupts, which was probably a retry's barrier; I did not confirm that. The checks reported each of the 15 edits again.
+
+No node reported an intact shard as damaged, against 267 such reports in the first run. All 433 reports came from the member with the corrupted bucket. No abandoned upload
+was logged. After a power loss, one trainer discarded a damaged file of its outbox, with a warning, and then saved that update.
+
+Before this run, that model also tested the last fixes on local clusters, and found one leak. A `Trainer` that resumed a checkpoint while the previous model was unreadable
+certified its single Adam step without noise. 86914b13 fixes that.
+
 ## Not checked
+
+This holds for both runs.
 
 - **Liars.** No validator, node, aggregator, inspector, gateway or bucket lied, apart from the corrupted objects. [2662](2662-the-history-checker-with-40-masked-members.md) has lying members, with small updates.
 - **Privacy beyond the stored bytes.** A test of correlation finds a missing or published mask, not a weak one. Nothing checked what inspectors learn or release to aggregators,

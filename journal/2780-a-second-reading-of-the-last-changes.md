@@ -56,7 +56,7 @@ production's timeouts. Every timer of a round's coordinator uses the scaled cloc
 | Idle time after five idle rounds | A known issue. In this run, a member already missed round 3 of the set-up, which idles for 5 s of its 6 s deadline. |
 | A mapping with another `lora_alpha`, and a hook that restores weights | Deletions that 2210 confirmed. Its Flower case is refused. |
 
-## Three later changes of tests
+## Six later changes of tests
 
 Another model, which wrote none of them, read these. The first two tests had failed in CI, and the product was right in both.
 
@@ -65,3 +65,6 @@ Another model, which wrote none of them, read these. The first two tests had fai
 | ebb7df55: `certify_wrong_model` waits for the certificate, instead of reading the model | Holds. Every aggregator lies there, and a read that used the invalid shard returned an error, as promise 2 allows. No assertion changed, and each test still reads that model later. |
 | ebb7df55: a `bfloat16` Trainer's update may get noise, although momentum gives its values more bits | Holds. That round had the tolerance of an update without noise, and now has the specified half unit, like round 1. The measured noise had a median of 0.24 units, against 0.25 in round 1 and 0.001 with `float32`, whose tolerance is unchanged. This test bounds the noise, and does not require it. |
 | 8d9ceeb0: the 0.4 fixture's archive may be `slow` | Holds. It drops only an assertion about time: a request of over 2 s. Every other fault, a report of damage or a missing shard still fails the test. |
+| ef9fd2f0: the paused leader's test has 7 validators and 4 rounds with a fault, instead of 4 and 2 | Holds. Without the benchmark's `SIGCONT`, and with a timeout of 45 s, it fails in round 2. It passes as it is. |
+| 5ef8818b: `test_round_costs.py` waits longer for each server's counts | Stricter, by reading alone. A late server was left out of the sums, and the bounds are unchanged. |
+| 894da6c6: a known issue's outage lasts until a shard has moved | Holds, and still fails as expected. It counts the other nodes' shards, which is the issue's symptom. Its suppressed timeout is reached only once the issue is fixed. |
