@@ -6,6 +6,7 @@ One machine cannot carry the members' links, so these need separate machines. Th
 
 1. Where does the time of the main job and of the large consortium go in the released code, and what stands in the way of the limit?
 2. What does a failed leader, inspector or region add to close-to-model, in three rounds each?
+3. How does the released code compare with release 0.3 and `all_reduce` on the same jumbo machines?
 
 ## The main job on stock hosts, at 36b2ba03
 
