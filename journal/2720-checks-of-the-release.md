@@ -76,3 +76,16 @@ open proposal and a bundle.
 
 Three texts were wrong. Ten lines about 0.4 had been pasted into the changelog's sections of 0.2 and 0.3. Step 1 omitted `monitor` and
 `audit watch`. A proposal told a masked consortium that its new aggregators "read updates in plaintext".
+
+## The last runs
+
+| Commit | Check | Result |
+| --- | --- | --- |
+| 36b2ba03 | In a fresh clone: the demo with 4 members on 2 cores, `make test-quick`, the quick start, the tutorial, and a round of 40 members from a wheel and from a git URL | Passed |
+| 36b2ba03 | The history checker with liars, audits and erasures: seeds 5011 and 5012 masked, and 5013 in plaintext | Passed |
+| 0193b2c2 | `.ci/run` | **2 failures.** One test's setup read a model with an invalid parity shard. The other did not expect the client's noise under momentum. |
+| bb6cf3ba | The suite without the extras, in 14 parts with 2 cores each, side by side. The parts took 3.8 hours in all, and no memory limit applied. | **1 failure** among 7,579 tests: servers' statuses took over 5 s, so a count of requests was incomplete. |
+| 86914b13 | `.ci/run` | **1 failure.** A known issue's test ended its outage too early, and so passed. |
+| a52022e9 | The 150 regression scripts | 146 passed. The other four are those of [2780](2780-a-second-reading-of-the-last-changes.md): three known issues, and confirmed deletions. |
+
+All four failures were errors of the tests, whose corrections a second reader checked. The source has not changed since 86914b13.

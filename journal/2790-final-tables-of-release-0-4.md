@@ -41,11 +41,22 @@ Rounds with a fault followed 5 idle seconds and came later, so those that are fa
 such machines. The last uploaders and readers differed from round to round, so they were slow connections rather than slow machines. Aggregators received 9.7 GB where 7.2 suffice.
 Close-to-model is a chain of steps: 0.5 s until the last aggregator has read, 0.4 s to decide, release the seeds and attest, and 0.7 s to store, certify and deliver the model.
 
-## The main job on jumbo hosts, at 36b2ba03
+## The main job on jumbo hosts
 
-These ran on 44 of the next section's machines. Bursts took 6.50, 7.52 and 6.74 s, after a first one of 7.80. `all_reduce` without buckets took 10.0, 9.8 and 9.9 s, so the ratio is **0.68, against a goal of 0.5**.
-With arrivals over 30 s, close-to-model was 1.46, 0.64 and 1.14 s, **against a goal of 0.9**, and last-submit-to-model 3.94, 3.49 and 2.80 s. [2661](2661-the-large-consortium-by-change.md) had 0.84 s on faster machines.
-In the slow rounds, 0.65 to 0.7 s passed between the last read and the attestation, and 0.45 s in the fast one. In a burst, the uploads alone take 3.6 s, of which the links need 0.7 s, because the reads share the links from the start.
+The first set was 44 of the next section's machines, and has the table above. I ran a second set because the first lacked release 0.3. Its source is the release's.
+
+| Seconds, each round | Burst | Close-to-model | Last-submit-to-model |
+| --- | --- | --- | --- |
+| First set: 36b2ba03, after a first burst of 7.80 | 6.50, 7.52, 6.74 | 1.46, 0.64, 1.14 | 3.94, 3.49, 2.80 |
+| Its `all_reduce`, without buckets | 10.0, 9.8, 9.9 | | |
+| Second set: 894da6c6, after a first burst of 6.35 | 5.62, 5.34, 5.37 | 0.66, 0.74, 0.70 | 2.65, 2.36, 2.25 |
+| Its `all_reduce` | 8.1, 8.1, 8.1 | | |
+| Its release 0.3 | 17.3, 16.4, 16.9 | 5.90, 5.79, 1.94 | 7.57, 7.33, 3.28 |
+| Goal | Half of `all_reduce` | 0.9 | |
+
+**The burst misses its goal on both sets, at 0.68 and 0.66 times `all_reduce`. Close-to-model meets its goal only on the faster set.**
+In the first set's two slow rounds, 0.65 to 0.7 s passed between the last read and the attestation, and 0.45 s in the fast one. In its bursts, the median upload took 3.6 s, of which its own bytes need 0.7 s.
+The aggregators' reads share the links meanwhile. Even on the second set, the last update was saved after 4.5 s, which is already past the goal.
 
 ## The large consortium, at 67510e37
 
