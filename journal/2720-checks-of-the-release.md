@@ -87,5 +87,8 @@ Three texts were wrong. Ten lines about 0.4 had been pasted into the changelog's
 | bb6cf3ba | The suite without the extras, in 14 parts with 2 cores each, side by side. The parts took 3.8 hours in all, and no memory limit applied. | **1 failure** among 7,579 tests: servers' statuses took over 5 s, so a count of requests was incomplete. |
 | 86914b13 | `.ci/run` | **1 failure.** A known issue's test ended its outage too early, and so passed. |
 | a52022e9 | The 150 regression scripts | 146 passed. The other four are those of [2780](2780-a-second-reading-of-the-last-changes.md): three known issues, and confirmed deletions. |
+| 894da6c6 | `.ci/run`, which I stopped after the failure | **1 failure.** A node kept a spare copy that the test expected it to delete. |
 
-All four failures were errors of the tests, whose corrections a second reader checked. The source has not changed since 86914b13.
+The first four failures were errors of the tests, whose corrections a second reader checked. The last did not recur in 60 runs, and its servers' logs were gone.
+By the code, a holder that has not yet applied the blob's block refuses the parity challenge, so the copy is rightly kept. The test now waits for the holders, but that cause is unconfirmed.
+The source has not changed since 86914b13.

@@ -88,6 +88,8 @@ def test_unproven_copy_above_its_senders_limit_is_kept_only_if_it_cannot_be_rebu
     store, excess_count, wiped_count, is_kept
 ):
     holders, (name, path) = locate_shards(store, 0), plant_copy(store)
+    # A holder refuses a parity challenge until it has applied the blob's block, and the copy is then kept.
+    wait_until(lambda: all(get_gauge(store, holder, "shard_count") for holder in holders))
     fill_sender_limit(store, name, path, excess_count)
     store.wipe(*holders[:wiped_count])
     store.start(name)
