@@ -88,7 +88,8 @@ Three texts were wrong. Ten lines about 0.4 had been pasted into the changelog's
 | 86914b13 | `.ci/run` | **1 failure.** A known issue's test ended its outage too early, and so passed. |
 | a52022e9 | The 150 regression scripts | 146 passed. The other four are those of [2780](2780-a-second-reading-of-the-last-changes.md): three known issues, and confirmed deletions. |
 | 894da6c6 | `.ci/run`, which I stopped after the failure | **1 failure.** A node kept a spare copy that the test expected it to delete. |
+| b734fedd | `.ci/run`, which I stopped after the failure | **1 failure, not fixed.** In `test_promises_hold_in_masked_rounds_with_a_lying_member`, the liar's random traffic did not reach its required coverage in 180 s. The checks that follow that wait did not run. The test now prints its counts, because nothing showed what was missing. |
 
-The first four failures were errors of the tests, whose corrections a second reader checked. The last did not recur in 60 runs, and its servers' logs were gone.
+The first four failures were errors of the tests, whose corrections a second reader checked. The fifth did not recur in 60 runs, and its servers' logs were gone.
 By the code, a holder that has not yet applied the blob's block refuses the parity challenge, so the copy is rightly kept. The test now waits for the holders, but that cause is unconfirmed.
 The source has not changed since 86914b13.

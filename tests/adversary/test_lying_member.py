@@ -40,8 +40,11 @@ def has_masked_coverage(counts):
 
 def test_promises_hold_in_masked_rounds_with_a_lying_member(tmp_path):
     with start_run(tmp_path / "cluster", "random", seed=0, members_aggregate=True, is_masked=True) as run:
-        run.run_cycle(has_masked_coverage)
-        print(run.format_report())
+        try:
+            run.run_cycle(has_masked_coverage)
+        finally:
+            # After a timeout of the coverage, only the counts show what is missing.
+            print(run.format_report())
 
 
 def test_promises_hold_in_a_sweep(tmp_path):
